@@ -36,7 +36,16 @@ impl Deref for Cluster {
 
 impl Cluster {
     pub fn start() -> Self {
-        let edges = Edges::started(SQL, EDGES as u16);
+        Self::running(SQL)
+    }
+
+    /// A token's claim `half` selects the ads with even ids, or those with odd.
+    pub fn with_sliced_ads() -> Self {
+        Self::running(&SQL.replace("c.cap;", "c.cap AND c.id % 2 = auth.jwt()->>'half';"))
+    }
+
+    fn running(sql: &str) -> Self {
+        let edges = Edges::started(sql, EDGES as u16);
         fs::write(edges.path("ca.pem"), edges.operator_profile().ca).unwrap();
         Self(edges)
     }

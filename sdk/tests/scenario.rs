@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, net::TcpListener};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use driftwood_flow::Claims;
 use driftwood_testkit::until;
 use serde_json::json;
 
@@ -18,11 +19,7 @@ const CAMPAIGNS: u64 = 120;
 const BURST: u64 = 900;
 
 pub fn play(programs: &Programs) {
-    let (cluster, model) = (Cluster::start(), Model::default());
-    let mut story = Story { programs, cluster, model, saved: 0 };
-    story.cluster.write(vec![json!({ "op": "insert", "variable": "contracts",
-                                     "row": { "id": 1, "active": true } })]);
-    story.put_campaigns((1..=CAMPAIGNS).map(|id| (id, 1 + id % 7, 0)));
+    let mut story = Story::new(programs, Cluster::start(), CAMPAIGNS);
     story.run_example();
 
     let game = story.install();
@@ -34,6 +31,9 @@ pub fn play(programs: &Programs) {
     story.use_every_type_and_error();
     story.meet_a_new_policy();
     story.meet_a_newer_folder();
+    drop(story);
+
+    Story::new(programs, Cluster::with_sliced_ads(), 2 * CAMPAIGNS).hold_a_slice_and_then_another();
 }
 
 struct Story<'a> {
@@ -49,9 +49,19 @@ struct Model {
     /// Each one's cap and payload.
     campaigns: BTreeMap<u64, (u64, Vec<u8>)>,
     counts: BTreeMap<u64, u64>,
+    /// Once the ads are sliced: whether the game has those with even ids, or with odd.
+    half: Option<u64>,
 }
 
-impl Story<'_> {
+impl<'a> Story<'a> {
+    fn new(programs: &'a Programs, cluster: Cluster, campaigns: u64) -> Self {
+        let mut story = Self { programs, cluster, model: Model::default(), saved: 0 };
+        story.cluster.write(vec![json!({ "op": "insert", "variable": "contracts",
+                                         "row": { "id": 1, "active": true } })]);
+        story.put_campaigns((1..=campaigns).map(|id| (id, 1 + id % 7, 0)));
+        story
+    }
+
     fn run_example(&mut self) {
         let mut example = self.programs.example(self.cluster.home());
         let said = output_of(example.args([self.cluster.url(0), self.cluster.token("example")]));
@@ -152,6 +162,21 @@ impl Story<'_> {
         self.check_edges();
     }
 
+    /// Each token's claim selects half of the ads. The game shows one half, and moves to the other.
+    fn hold_a_slice_and_then_another(&mut self) {
+        let [even, odd] = [0, 1].map(|half| Claims::new(SUBJECT).with("half", half));
+        let mut game = self.launch(&self.cluster.token_with(&even, "phone"));
+        assert_eq!(game.sync(), "done");
+        (0..100).for_each(|_| self.record(&mut game));
+        self.model.half = Some(0);
+        self.check_list(&mut game);
+
+        game.order(&format!("token {}", self.cluster.token_with(&odd, "phone")));
+        assert_eq!(game.sync(), "done");
+        self.model.half = Some(1);
+        self.check_list(&mut game);
+    }
+
     /// As when a player goes back to an earlier build of the game.
     fn meet_a_newer_folder(&self) {
         let mut game = self.launch(&self.cluster.token(SUBJECT));
@@ -222,7 +247,8 @@ impl Model {
     fn ads(&self) -> impl Iterator<Item = (u64, &[u8])> {
         let count = |id| self.counts.get(id).copied().unwrap_or(0);
         let open = self.campaigns.iter().filter(move |(id, (cap, _))| count(id) < *cap);
-        open.map(|(id, (_, payload))| (*id, &**payload))
+        let own = open.filter(|(id, _)| self.half.is_none_or(|half| *id % 2 == half));
+        own.map(|(id, (_, payload))| (*id, &**payload))
     }
 }
 

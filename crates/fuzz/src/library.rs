@@ -24,6 +24,18 @@ pub fn stock(number: i64) -> Vec<Edit> {
     ]
 }
 
+/// The same application, in which a reader sees only the available books that it has [reserved](reserve).
+pub fn sliced_sql() -> String {
+    SQL.replace(
+        "s.open AND",
+        "s.open AND b.id IN (SELECT page FROM notes WHERE topic = auth.uid()) AND",
+    )
+}
+
+pub fn reserve(reader: &str, book: i64) -> Edit {
+    Edit::Insert { table: id("notes"), row: Row::new([reader.into(), book.into(), Value::Null]) }
+}
+
 /// Changes the book that `stock(number)` made, and removes its note.
 pub fn revise(number: i64) -> Vec<Edit> {
     let columns = vec![(2, 12.into()), (3, Value::Null)];

@@ -3,8 +3,10 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use driftwood_flow::{Catalog, Edit};
-use driftwood_protocol::{Durability, MemoryStorage, ReadToken, Request, Response, Stamp, Write};
+use driftwood_flow::{App, Catalog, Edit};
+use driftwood_protocol::{
+    Charter, Durability, MemoryStorage, ReadToken, Request, Response, Stamp, Write,
+};
 
 use crate::{
     cluster::{Cluster, caller},
@@ -81,7 +83,7 @@ impl Story {
 }
 
 impl Sync {
-    fn record(phone: &mut Phone, cluster: &mut Cluster, seat: u16) -> Self {
+    pub fn record(phone: &mut Phone, cluster: &mut Cluster, seat: u16) -> Self {
         let mut sync = Self { disk: phone.disk.clone(), requests: Vec::new(), replies: Vec::new() };
         let ended = phone.sync(|request| {
             sync.requests.push(request.encode());
@@ -93,6 +95,14 @@ impl Sync {
 }
 
 impl Cluster {
+    /// Gives edge 0 a new SQL file, and lets it spread.
+    pub fn apply(&mut self, sql: &str) {
+        let (app, versions) = (App::from_sql(sql).unwrap(), &self.edges[&0].0.charter().versions);
+        let versions = versions.propose(app.into(), &versions.current().unwrap()).unwrap().versions;
+        self.ask(0, Request::Amend(Charter { versions, ..Charter::default() }.into())).unwrap();
+        self.run(6000);
+    }
+
     /// An operator's write. Says whether the edge took it.
     pub fn edit(&mut self, seat: u16, edits: Vec<Edit>) -> bool {
         let writes = edits.into_iter().map(Write::Table).collect();

@@ -219,7 +219,11 @@ impl World {
         let Phone { device, folder, .. } = &mut self.phones[number];
         self.digest.add_numbers(&[folder.disk.written.0]);
         let holder = device.holder();
-        let dead = DotSet::join_all(device.subscribed().map(|id| holder.state(id).dead()));
+        // A slice has no removed dots, and a new file may slice `ads`.
+        let may_be_sliced =
+            |id| self.mix.has_slices && self.mix.has_upgrades && id == relation("ads");
+        let whole = device.subscribed().filter(|&id| !may_be_sliced(id));
+        let dead = DotSet::join_all(whole.map(|id| holder.state(id).dead()));
         // A game cannot ask for a tally that it was built without.
         let level = |tally, key: &_| {
             holder.app().get(tally).map_or(Level::default(), |_| holder.level(tally, key))

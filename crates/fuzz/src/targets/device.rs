@@ -8,27 +8,32 @@ use crate::{
     cluster::Cluster,
     frames, library,
     phone::{Need, Phone},
-    story::{EDGES, STORY},
+    story::{EDGES, STORY, Sync},
 };
 
 /// A byte that says whether the phone installs or returns, then the replies to its requests.
 pub fn reply(input: &[u8]) -> Option<()> {
-    play_back(input, |phone, replies| phone.sync(|_| replies.next()))
+    play_back(input, [&STORY.install, &STORY.return_], |phone, replies| {
+        phone.sync(|_| replies.next())
+    })
 }
 
 /// The same for a phone that takes packs: replies with manifests and tails, and the parts between.
 pub fn pack(input: &[u8]) -> Option<()> {
-    play_back(input, |phone, answers| phone.sync_with_packs(|_| answers.next()))
+    play_back(input, [&STORY.install, &STORY.return_], |phone, answers| {
+        phone.sync_with_packs(|_| answers.next())
+    })
 }
 
-fn play_back(
+pub(super) fn play_back(
     input: &[u8],
+    honest: [&Sync; 2],
     sync: fn(&mut Phone, &mut dyn Iterator<Item = Bytes>) -> Option<()>,
 ) -> Option<()> {
     let (which, answers) = input.split_first()?;
     let mut answers = frames::split(answers).map(Bytes::copy_from_slice).peekable();
     SyncReply::decode_head(answers.peek()?).ok()?;
-    let before = if which % 2 == 0 { &STORY.install } else { &STORY.return_ };
+    let before = honest[usize::from(which % 2)];
     let mut phone = Phone::open(before.disk.clone()).unwrap();
     let ended = sync(&mut phone, &mut answers);
     phone.read();
@@ -112,5 +117,6 @@ pub fn disks() -> Samples {
     named([
         ("new", frames::join_disk(&STORY.install.disk)),
         ("in-mid-download", frames::join_disk(&interrupted.disk)),
+        ("with-a-slice", frames::join_disk(&super::slices::disk())),
     ])
 }

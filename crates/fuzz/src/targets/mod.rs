@@ -6,6 +6,7 @@ mod export;
 mod files;
 mod flow;
 mod lattice;
+mod slices;
 mod sockets;
 mod values;
 
@@ -23,7 +24,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 23] = [
+pub static TARGETS: [Target; 25] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
@@ -37,6 +38,8 @@ pub static TARGETS: [Target; 23] = [
     Target { name: "pack", run: device::pack, samples: device::packs },
     Target { name: "resumed-reply", run: device::resumed, samples: device::resumed_replies },
     Target { name: "device-disk", run: device::disk, samples: device::disks },
+    Target { name: "slice-request", run: slices::request, samples: slices::requests },
+    Target { name: "slice-reply", run: slices::reply, samples: slices::replies },
     Target { name: "catalog", run: flow::catalog, samples: flow::catalogs },
     Target { name: "view-state", run: flow::view_state, samples: flow::view_states },
     Target { name: "sql", run: flow::sql, samples: flow::sql_files },

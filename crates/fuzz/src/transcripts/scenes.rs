@@ -1,14 +1,14 @@
 //! What happens in each transcript. A released transcript is played through its scene again, so once a
 //! scene is frozen it never changes. Add another instead.
 
-use driftwood_flow::{App, Edit, Value};
-use driftwood_protocol::{Charter, Coverage, MemoryStorage, RelayKeys, Request, Verdict};
+use driftwood_flow::{Edit, Value};
+use driftwood_protocol::{Coverage, MemoryStorage, RelayKeys, Verdict};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Exchange;
 use crate::{
     cluster::Cluster,
-    library::{SQL, id, revise, stock},
+    library::{SQL, id, reserve, revise, sliced_sql, stock},
 };
 
 pub struct Scene {
@@ -37,7 +37,7 @@ pub struct Link {
 const PLAIN: Link = Link { seat: 0, takes_packs: false, reply_bytes_max: usize::MAX };
 const PACKS: Link = Link { takes_packs: true, ..PLAIN };
 
-pub const SCENES: [Scene; 8] = [
+pub const SCENES: [Scene; 10] = [
     Scene {
         name: "install-and-return",
         steps: &install_and_return(PLAIN),
@@ -96,7 +96,40 @@ pub const SCENES: [Scene; 8] = [
         steps: &removal_apart(apply_without_edge_3),
         reaches: is_answered_though_lacking,
     },
+    Scene {
+        name: "slice",
+        steps: &[
+            Step::Edges(slice_the_books),
+            Step::Borrow(1),
+            Step::Sync(PACKS),
+            Step::Edges(edit),
+            Step::Borrow(4),
+            Step::Sync(Link { seat: 1, ..PACKS }),
+            Step::Edges(wipe_a_disk),
+            Step::Sync(PLAIN),
+        ],
+        reaches: |it| is_for_a_slice(it) && it.request().uploads.iter().any(|it| it.base.seq > 0),
+    },
+    Scene {
+        name: "removal-from-a-slice-by-an-edge-that-lacks-edits",
+        steps: &removal_apart(|cluster| {
+            slice_the_books(cluster);
+            edit_without_edge_3(cluster);
+        }),
+        reaches: |it| is_for_a_slice(it) && is_answered_though_lacking(it),
+    },
 ];
+
+fn is_for_a_slice(exchange: &Exchange) -> bool {
+    exchange.request().downloads.iter().any(|download| download.slice.is_some())
+}
+
+fn slice_the_books(cluster: &mut Cluster) {
+    cluster.apply(&sliced_sql());
+    let reservations = [1, 2, 3].map(|book| reserve("phone-1", book));
+    assert!(cluster.edit(0, [stock(4), reservations.into()].concat()));
+    cluster.run(6000);
+}
 
 const fn removal_apart(split: fn(&mut Cluster)) -> [Step; 4] {
     let remove = Step::Edges(remove_at_edge_3_which_takes_no_relay);
@@ -140,11 +173,7 @@ fn edit_without_edge_3(cluster: &mut Cluster) {
 
 fn apply_without_edge_3(cluster: &mut Cluster) {
     edit_without_edge_3(cluster);
-    let app = App::from_sql(&SQL.replace("s.open AND", "s.open AND b.copies > 1 AND")).unwrap();
-    let versions = &cluster.edges[&0].0.charter().versions;
-    let versions = versions.propose(app.into(), &versions.current().unwrap()).unwrap().versions;
-    cluster.ask(0, Request::Amend(Charter { versions, ..Charter::default() }.into())).unwrap();
-    cluster.run(6000);
+    cluster.apply(&SQL.replace("s.open AND", "s.open AND b.copies > 1 AND"));
 }
 
 fn remove_at_edge_3_which_takes_no_relay(cluster: &mut Cluster) {

@@ -244,3 +244,13 @@ fn cap_lag_runs_until_the_last_edge_drops_the_campaign() {
     assert_eq!(caps.impressions_past, 5);
     assert_eq!(world.model.cap_lags(start, &[0, 1, 2]).impressions_past, 105);
 }
+
+#[test]
+fn a_slice_must_have_its_own_campaigns_and_no_others() {
+    let (world, own) = (World::new(), Impressions::default());
+    let passes = |shown, slice: &[u32]| {
+        world.model.check_slice(&world.list(shown), Some(slice), &world.model.floor(), &own).is_ok()
+    };
+    assert!(passes(Some(0), &[0]) && passes(None, &[1]));
+    assert!(!passes(None, &[0]) && !passes(Some(0), &[1]));
+}

@@ -221,3 +221,13 @@ fn faults_recur_and_take_edge_numbers_modulo_the_count() {
     let delays: Vec<_> = faults[1..].iter().map(|f| (f.at_s, f.edges.len(), f.amount)).collect();
     assert_eq!(delays, [(5.0, 2, 50.0), (25.0, 2, 50.0), (45.0, 2, 50.0)]);
 }
+
+#[test]
+fn a_targeted_phone_holds_a_twentieth_on_average_and_games_are_uneven() {
+    let plan = shipped("targeted.toml", scale(0.2));
+    let size = |phone| plan.targeting().unwrap().slice_of(phone).len();
+    let sizes = Vec::from_iter((0..plan.phone_count()).map(size));
+    let mean = sizes.iter().sum::<usize>() as f64 / sizes.len() as f64;
+    assert_near(mean / plan.campaign_count() as f64, 0.05, 0.003);
+    assert!(sizes.iter().max() > sizes.iter().min().map(|least| 50 * least).as_ref());
+}

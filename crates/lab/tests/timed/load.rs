@@ -72,6 +72,14 @@ fn a_small_run_passes_and_measures_everything() {
 }
 
 #[test]
+fn a_run_in_which_phones_hold_slices_passes() {
+    let _turn = crate::alone();
+    let report = play("targeted.toml", &[]);
+    assert_eq!(report["passed"], true, "{report}");
+    assert_eq!(report["syncs_finished"], report["syncs_due"]);
+}
+
+#[test]
 fn a_run_over_slow_links_that_drop_passes_and_no_phone_outruns_its_link() {
     let _turn = crate::alone();
     let report = play("slow-links.toml", &[]);

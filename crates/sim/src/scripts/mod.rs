@@ -23,6 +23,7 @@ mod policies;
 mod removals;
 mod safe;
 mod sealed;
+mod slices;
 mod slow;
 mod staleness;
 mod tables;

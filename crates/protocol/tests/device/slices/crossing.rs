@@ -1,6 +1,8 @@
 //! A slice on a phone that crosses a partition.
 
-use super::{Player, delete, launch, set_cap, target, untarget};
+use driftwood_protocol::Write;
+
+use super::{Contest, Player, delete, launch, set_cap, target, untarget};
 use crate::cluster::Cluster;
 
 impl Cluster {
@@ -14,15 +16,19 @@ impl Cluster {
 
 #[test]
 fn a_phone_carries_the_edits_of_a_splits_first_seconds_and_shows_the_merge() {
-    let mut cluster = Cluster::targeted_and_split();
-    cluster.edit_at(0, [delete(1), target("chess", 9), set_cap(3, 500)]);
-    let mut player = Player::of(&["chess"]);
-    player.sync(&mut cluster, 0);
-    cluster.edit_at(3, [untarget("chess", 2), set_cap(9, 200)]);
-    cluster.run(20_000);
-    for seat in [3, 0] {
-        assert!(player.sync(&mut cluster, seat).current);
-        assert_eq!(player.ads(), [3, 4, 5, 6, 7, 8, 9]);
+    // Before any edge has noticed the split, and after.
+    for wait_ms in [0, 10_000] {
+        let mut cluster = Cluster::targeted_and_split();
+        cluster.write_safely(0, [delete(1), target("chess", 9), set_cap(3, 500)].map(Write::Table));
+        cluster.run(wait_ms);
+        let mut player = Player::of(&["chess"]);
+        player.sync(&mut cluster, 0);
+        cluster.edit_at(3, [untarget("chess", 2), set_cap(9, 200)]);
+        cluster.run(20_000);
+        for seat in [3, 0] {
+            assert!(player.sync(&mut cluster, seat).current);
+            assert_eq!(player.ads(), [3, 4, 5, 6, 7, 8, 9]);
+        }
     }
 }
 
@@ -63,6 +69,20 @@ fn removals_and_caps_reach_a_phone_that_cannot_carry_its_edits() {
     cluster.run(30_000);
     assert!(player.sync(&mut cluster, 0).current);
     assert_eq!(player.ads(), [5, 6, 7, 9, 10]);
+}
+
+#[test]
+fn a_row_stays_though_an_edge_hides_it_under_an_insert_that_the_phone_has_seen_deleted() {
+    let Contest { mut cluster, winner, loser } = Contest::over_campaign_1();
+    cluster.edit_at(winner, [set_cap(1, 0)]);
+    let mut player = Player::of(&["chess"]);
+    assert!(player.sync(&mut cluster, winner).current && player.sync(&mut cluster, loser).current);
+    assert!(!player.ads().contains(&1));
+    cluster.edit_at(winner, [delete(1)]);
+    assert!(player.sync(&mut cluster, winner).current);
+    cluster.stop_relaying();
+    assert!(!player.sync(&mut cluster, loser).current);
+    assert_eq!(player.ads(), Vec::from_iter(1..50));
 }
 
 #[test]

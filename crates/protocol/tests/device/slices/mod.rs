@@ -86,18 +86,19 @@ impl Cluster {
     }
 
     fn edit_at(&mut self, seat: u16, edits: impl IntoIterator<Item = Edit>) {
-        self.write_and_wait(seat, edits.into_iter().map(Write::Table).collect());
+        self.write_safely(seat, edits.into_iter().map(Write::Table));
+        self.run(3_000);
     }
 
     fn count_at(&mut self, seat: u16, campaign: i64, amount: i64) {
         let add = Write::Tally(id("impressions"), campaign.into(), TallyOp::Add(amount));
-        self.write_and_wait(seat, vec![add]);
+        self.write_safely(seat, [add]);
+        self.run(3_000);
     }
 
-    fn write_and_wait(&mut self, seat: u16, writes: Vec<Write>) {
-        let operator = Caller::new("ops", "operator");
+    fn write_safely(&mut self, seat: u16, writes: impl IntoIterator<Item = Write>) {
+        let (operator, writes) = (Caller::new("ops", "operator"), Vec::from_iter(writes));
         self.try_ask(seat, Request::Write(operator, writes, Durability::Safe)).unwrap();
-        self.run(3_000);
     }
 
     fn put_in_force(&mut self, app: &Arc<App>) {
@@ -106,6 +107,27 @@ impl Cluster {
             versions.propose(app.clone(), &versions.current().unwrap()).unwrap().versions;
         self.try_ask(0, Request::Amend(Charter { versions, ..Charter::default() }.into())).unwrap();
         self.run(40_000);
+    }
+}
+
+/// A split cluster, in which chess has campaigns 2 to 49, and each side has inserted campaign 1.
+struct Contest {
+    cluster: Cluster,
+    /// An edge of the side whose insert shadows the other's.
+    winner: u16,
+    loser: u16,
+}
+
+impl Contest {
+    fn over_campaign_1() -> Self {
+        let mut cluster = Cluster::targeted(6, 2..50, 0..0);
+        cluster.apart.extend(3..6);
+        [0, 3].into_iter().for_each(|seat| cluster.edit_at(seat, launch(1, &["chess"])));
+        cluster.run(20_000);
+        let side = |seat| cluster.edge(seat).replica().catalog().table(id("campaigns"));
+        let presence = |seat| side(seat).get(&1.into()).next().unwrap().0;
+        let (winner, loser) = if presence(0) > presence(3) { (0, 3) } else { (3, 0) };
+        Self { cluster, winner, loser }
     }
 }
 

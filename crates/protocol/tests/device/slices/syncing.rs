@@ -4,7 +4,7 @@ use bytes::Bytes;
 use driftwood_flow::{Claims, Edit};
 use driftwood_protocol::{Request, Response, SyncReply, Tuning};
 
-use super::{Player, TARGETED, WHOLE, delete, launch, payload, set_cap, target, untarget};
+use super::{Contest, Player, TARGETED, WHOLE, delete, launch, payload, set_cap, target, untarget};
 use crate::cluster::{Cluster, id};
 
 #[test]
@@ -82,15 +82,8 @@ fn a_phone_stops_at_a_cap_that_its_own_batch_reaches() {
 
 #[test]
 fn a_row_that_was_shadowed_shows_again_without_its_neighbours_payloads() {
-    let mut cluster = Cluster::targeted(6, 2..50, 0..0);
-    cluster.apart.extend(3..6);
-    cluster.edit_at(0, launch(1, &["chess"]));
-    cluster.edit_at(3, launch(1, &["chess"]));
-    // The phone carries one side's insert to the other, so that only the first can delete it alone.
-    let side = |seat| cluster.edge(seat).replica().catalog().table(id("campaigns"));
-    let presence = |seat| side(seat).get(&1.into()).next().unwrap().0;
-    let (winner, loser) = if presence(0) > presence(3) { (0, 3) } else { (3, 0) };
-    cluster.run(20_000);
+    let Contest { mut cluster, winner, loser } = Contest::over_campaign_1();
+    // The phone carries the winner to the other side, so only the first can delete it alone.
     let mut player = Player::of(&["chess"]);
     assert!(player.sync(&mut cluster, winner).current && player.sync(&mut cluster, loser).current);
     cluster.edit_at(winner, [delete(1)]);
