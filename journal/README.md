@@ -13,6 +13,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [joins](joins.md): keys inside an `OR`, and refusing a join that would stop the cluster
 - [upgrades](upgrades.md): a new SQL file in a running cluster, with no vote and no migration
 - [files](files.md): reading CSV and SQL that other programs wrote, and refusing what could mean two things
+- [following](following.md): PostgreSQL tells which keys changed, and a snapshot gives their rows
 - [why](why.md): explaining a row without recording anything
 
 **Counting once**

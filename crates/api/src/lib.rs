@@ -35,7 +35,7 @@ pub use read::{
     Change, Condition, Digest, Digests, Page, ReadRequest, ReadScope, ReadTokenReply,
     ReadTokenRequest, ThresholdRequest, split_event_id,
 };
-pub use schema::{ColumnSchema, RelationKind, RelationSchema, Schema, Whoami};
+pub use schema::{ColumnSchema, MergeRule, RelationKind, RelationSchema, Schema, Whoami};
 pub use sealing::{Doubts, KeyInDoubt, SealRequest, WriterInDoubt};
 pub use status::{EdgeList, EdgeStatus, Health, LedgerStatus, ProcessCost, Progress, Traffic};
 pub use values::{

@@ -1,6 +1,6 @@
 //! The application, as a caller sees it.
 
-use driftwood_flow::{App, Definition, Relation, RelationId, TallyKind, Type};
+use driftwood_flow::{App, Definition, Merge, Relation, RelationId, TallyKind, Type};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -96,6 +96,19 @@ pub struct ColumnSchema {
     /// What an insert that leaves it out gives it. Absent if that is null.
     #[serde(default, skip_serializing_if = "serde_json::Value::is_null")]
     pub default: serde_json::Value,
+    /// Its `MERGE` rule. Absent if an update replaces its value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub merge: Option<MergeRule>,
+}
+
+/// Which value of a column wins, until its row is inserted anew.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum MergeRule {
+    /// The greatest.
+    Max,
+    /// The least.
+    Min,
 }
 
 impl ColumnSchema {
@@ -150,6 +163,11 @@ impl RelationSchema {
                     scale: c.precision.map(|it| it.scale()),
                     nullable: c.nullable,
                     default: crate::value_to_json(&c.default),
+                    merge: match c.merge {
+                        Merge::LastWriter => None,
+                        Merge::Max => Some(MergeRule::Max),
+                        Merge::Min => Some(MergeRule::Min),
+                    },
                 })
                 .collect(),
             key_len: relation.key_len,

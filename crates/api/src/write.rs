@@ -111,6 +111,10 @@ pub struct PrepareRequest {
     /// The operations, in order.
     #[schema(min_items = 1)]
     pub ops: Vec<Operation>,
+    /// A read token. The edge first waits until it holds all that this stands for, as for a read, so
+    /// that the write replaces those rows and is not concurrent with them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
 }
 
 /// A write that is ready to commit.
@@ -129,6 +133,11 @@ pub struct CommitRequest {
     /// What to wait for before replying.
     #[serde(default)]
     pub wait: Durability,
+    /// A read token. The edge first waits until it holds all that this stands for, so that no edge
+    /// shows the write without that. The token of a `safe` reply then stands for this one and for the
+    /// write, and leaves out edits that only the preparing edge had, which may have been lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
 }
 
 impl From<driftwood_protocol::Durability> for Durability {

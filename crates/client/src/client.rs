@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// How many edges are tried between two pauses, and before giving up: a ledger's worth.
-const EDGES_PER_ROUND: usize = 3;
+pub(crate) const EDGES_PER_ROUND: usize = 3;
 /// Once this many edges have refused the token or the size, the round in which they did is the last.
 const REFUSALS_BELIEVED: usize = 2;
 const PAUSE_MS: std::ops::Range<u64> = 100..400;
@@ -77,6 +77,11 @@ impl Client {
     /// Has reads start at or above a read token that came from elsewhere.
     pub fn with_read_token(self, token: String) -> Self {
         Self { tokens: Tokens::starting_from(token), ..self }
+    }
+
+    /// A token for all that this client has read and written, once an edge has reached it.
+    pub fn read_token(&mut self) -> Result<String, Error> {
+        self.retrying(|client| client.tokens.reached_by(&client.endpoint))
     }
 
     /// Lets reads go backward. A token that stands for many counts can be checked only with the
@@ -248,7 +253,7 @@ impl Client {
         }
     }
 
-    fn move_on(&mut self) -> Result<(), Error> {
+    pub(crate) fn move_on(&mut self) -> Result<(), Error> {
         if self.may_move {
             self.seat = seat_after(&self.profile, self.seat);
             self.endpoint = Endpoint::new(&self.profile, self.seat)?;

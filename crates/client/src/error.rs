@@ -38,8 +38,15 @@ pub enum Error {
 }
 
 impl Error {
+    /// If an edge refused one operation of a write: its index, and why.
+    pub fn refused_operation(&self) -> Option<(usize, &str)> {
+        let Self::Refused { message, .. } = self else { return None };
+        let (index, cause) = message.strip_prefix("ops[")?.split_once("]: ")?;
+        Some((index.parse().ok()?, cause))
+    }
+
     /// Whether another edge, or the same one later, may do better.
-    pub(crate) fn is_passing(&self) -> bool {
+    pub fn is_passing(&self) -> bool {
         use ErrorCode::{
             Behind, CatchingUp, DiskFull, Overloaded, SlowDown, SlowRequest, Unavailable,
         };

@@ -44,6 +44,13 @@ impl Tokens {
         Ok(self.latest.clone())
     }
 
+    /// The same, once `edge` has reached it.
+    pub fn reached_by(&mut self, edge: &Endpoint) -> Result<String, Error> {
+        let request =
+            ReadTokenRequest { reads: Vec::new(), token: self.for_read(edge)?, also: None };
+        edge.post("/v1/read-token", &request).map(|ReadTokenReply { token }| token)
+    }
+
     /// Takes the token of a read that brought the latest one.
     pub fn replace(&mut self, edge: &Endpoint, token: String) {
         (self.latest, self.issuer) = (Some(token), edge.url.clone());

@@ -7,7 +7,7 @@ use crate::{
     api::{
         CommitRequest, Durability, ErrorCode, Operation, PrepareReply, PrepareRequest, WriteReply,
     },
-    client::pause,
+    client::{EDGES_PER_ROUND, pause},
 };
 
 impl Client {
@@ -21,12 +21,45 @@ impl Client {
 
     /// Has an edge check and stamp `ops`. Nothing changes until the stamp is [committed](Self::commit).
     pub fn prepare(&mut self, ops: Vec<Operation>) -> Result<String, Error> {
-        let request = PrepareRequest { ops };
+        let request = PrepareRequest { ops, token: None };
         let PrepareReply { stamp } = self.retrying(|client| {
             client.tokens.before_write(&client.endpoint)?;
             client.endpoint.post("/v1/write/prepare", &request)
         })?;
         Ok(stamp)
+    }
+
+    /// The same, but only at an edge that has all that this client has read and written. Where
+    /// [`Self::prepare`] would make do with an edge that is behind, this fails.
+    pub fn prepare_in_order(&mut self, ops: Vec<Operation>) -> Result<String, Error> {
+        let mut request = PrepareRequest { ops, token: None };
+        let PrepareReply { stamp } = self.retrying(|client| {
+            request.token = client.tokens.for_read(&client.endpoint)?;
+            client.endpoint.post("/v1/write/prepare", &request)
+        })?;
+        Ok(stamp)
+    }
+
+    /// Commits a stamp at one such edge after another, until one calls it safe. If none does within
+    /// the client's patience, the reply says `Saved`.
+    pub fn commit_in_order(&mut self, stamp: String) -> Result<WriteReply, Error> {
+        let (token, started) = (Some(self.read_token()?), Instant::now());
+        let request = CommitRequest { stamp, wait: Durability::Safe, token };
+        let mut tried = 0;
+        loop {
+            let reply = self.commit_anywhere(&request, true)?;
+            tried += 1;
+            if reply.state == Durability::Safe {
+                self.tokens.replace(&self.endpoint, reply.token.clone());
+                return Ok(reply);
+            }
+            if tried >= EDGES_PER_ROUND && started.elapsed() >= self.patience {
+                self.tokens.add(&self.endpoint, reply.token.clone());
+                return Ok(reply);
+            }
+            pause();
+            self.move_on()?;
+        }
     }
 
     /// Applies a stamp, or settles a write that ended in [`Error::InDoubt`]. However often, it counts
@@ -35,25 +68,15 @@ impl Client {
         self.send_commit(stamp, wait, true)
     }
 
-    /// A failure leaves the write in doubt, unless no request with this stamp can have been applied.
     fn send_commit(
         &mut self,
         stamp: String,
         wait: Durability,
-        mut may_have_arrived: bool,
+        may_have_arrived: bool,
     ) -> Result<WriteReply, Error> {
-        let (request, started) = (CommitRequest { stamp, wait }, Instant::now());
+        let (request, started) = (CommitRequest { stamp, wait, token: None }, Instant::now());
         let commit = |client: &mut Self| client.endpoint.post("/v1/write/commit", &request);
-        let outcome = self.retrying(|client| {
-            commit(client).inspect_err(|error| {
-                may_have_arrived |=
-                    !matches!(error, Error::Refused { code: ErrorCode::TooLarge, .. });
-            })
-        });
-        let mut reply: WriteReply = outcome.map_err(|cause| match may_have_arrived {
-            true => Error::InDoubt { stamp: request.stamp.clone(), cause: cause.into() },
-            false => cause,
-        })?;
+        let mut reply = self.commit_anywhere(&request, may_have_arrived)?;
         while (wait, reply.state) == (Durability::Safe, Durability::Saved)
             && self.insists_on_safe
             && started.elapsed() < self.patience
@@ -64,5 +87,23 @@ impl Client {
         }
         self.tokens.add(&self.endpoint, reply.token.clone());
         Ok(reply)
+    }
+
+    /// A failure leaves the write in doubt, unless no request with this stamp can have been applied.
+    fn commit_anywhere(
+        &mut self,
+        request: &CommitRequest,
+        mut may_have_arrived: bool,
+    ) -> Result<WriteReply, Error> {
+        let outcome = self.retrying(|client| {
+            client.endpoint.post("/v1/write/commit", request).inspect_err(|error| {
+                may_have_arrived |=
+                    !matches!(error, Error::Refused { code: ErrorCode::TooLarge, .. });
+            })
+        });
+        outcome.map_err(|cause| match may_have_arrived {
+            true => Error::InDoubt { stamp: request.stamp.clone(), cause: cause.into() },
+            false => cause,
+        })
     }
 }

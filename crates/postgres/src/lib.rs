@@ -111,10 +111,10 @@ pub fn is_transient(error: &postgres::Error) -> bool {
     }
 }
 
-/// The same for an SQLSTATE. Its class is a lost connection, a transaction that was rolled back,
-/// a lack of resources, or an operator's intervention.
+/// The same for an SQLSTATE. It tells of a lost connection, a transaction that idled too long or was
+/// rolled back, a lack of resources, or an operator's intervention.
 pub fn is_transient_state(state: &str) -> bool {
-    ["08", "40", "53", "57"].iter().any(|class| state.starts_with(class))
+    ["08", "25P03", "40", "53", "57"].iter().any(|class| state.starts_with(class))
 }
 
 /// Splits off the options about TLS, of which the library knows only some.

@@ -9,8 +9,19 @@ use std::{
 };
 
 /// The crates that the command is made of.
-const CRATES: [&str; 9] =
-    ["lattice", "flow", "protocol", "store", "driftwood", "api", "edge", "client", "cli"];
+const CRATES: [&str; 11] = [
+    "lattice",
+    "flow",
+    "protocol",
+    "store",
+    "driftwood",
+    "api",
+    "edge",
+    "client",
+    "postgres",
+    "follow",
+    "cli",
+];
 
 /// Built first if it is missing, or older than its source.
 pub static DRIFTWOOD: LazyLock<PathBuf> = LazyLock::new(|| {

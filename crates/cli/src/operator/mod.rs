@@ -5,6 +5,7 @@ mod bulk;
 mod connection;
 mod console;
 mod digest;
+mod follow;
 mod read;
 mod rows;
 pub mod schema;
@@ -34,6 +35,8 @@ pub enum Command {
     Import(bulk::import::Options),
     /// Write every row of a variable or view to a file, or keep the exported tallies in a database.
     Export(bulk::export::Options),
+    /// Copy the tables of a PostgreSQL publication, and follow their changes until interrupted.
+    Follow(follow::Options),
     /// Say why a row is in a view, or is not.
     Why(why::Options),
     /// Wait until a key meets a condition that then stays true.
@@ -55,6 +58,7 @@ impl Command {
             Self::Read(options) => read::run(options),
             Self::Import(options) => bulk::import::run(&options),
             Self::Export(options) => bulk::export::run(&options),
+            Self::Follow(options) => follow::run(options),
             Self::Why(options) => why::run(&options),
             Self::Wait(options) => wait::run(&options),
             Self::Watch(options) => watch::run(options),

@@ -8,8 +8,8 @@ use std::{
 };
 
 use driftwood_client::{
-    Client, Profile,
-    api::{Durability, Operation, ReadRequest},
+    Client, Error, Profile,
+    api::{Durability, ErrorCode, Operation, ReadRequest},
 };
 use driftwood_edge::cluster::ClusterFolder;
 use serde_json::json;
@@ -39,6 +39,24 @@ fn cutting(url: &str, reply_bytes: u64) -> String {
 
 fn add(key: i64) -> Vec<Operation> {
     vec![Operation::Add { variable: "impressions".into(), key: vec![key.into()], amount: 1 }]
+}
+
+#[test]
+fn a_write_that_must_be_in_order_is_not_prepared_at_an_edge_that_is_behind() {
+    let mut edges = driftwood_testkit::Edges::started(PINECREST, 3);
+    let profile = edges.operator_profile();
+    let at = |seat| Client::only_at(&profile, seat).unwrap();
+    (0..3).for_each(|seat| _ = at(seat).ready().unwrap());
+    edges.stop_edge(2);
+    let insert = json!({"op": "insert", "variable": "contracts", "row": {"id": 1, "active": true}});
+    let ops = vec![serde_json::from_value(insert).unwrap()];
+    let token = at(0).write(ops.clone(), Durability::Safe).unwrap().token;
+    (0..2).for_each(|seat| edges.stop_edge(seat));
+    edges.start_edge(2);
+    let mut client = at(2).with_read_token(token);
+    client.prepare(ops.clone()).unwrap();
+    let refusal = client.with_patience(Duration::ZERO).prepare_in_order(ops).unwrap_err();
+    assert!(matches!(refusal, Error::Refused { code: ErrorCode::Behind, .. }), "{refusal}");
 }
 
 #[test]

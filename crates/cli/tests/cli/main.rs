@@ -14,6 +14,7 @@ mod explain;
 mod exporter;
 mod failover;
 mod files;
+mod follow;
 mod harness;
 mod login;
 mod mistakes;

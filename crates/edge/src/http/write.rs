@@ -2,7 +2,7 @@
 
 use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_flow::{Definition, Edit, Relation, RelationId, TallyKind, TallyOp, TallyOpError};
-use driftwood_protocol::{Caller, Refusal, Request, Response, Write};
+use driftwood_protocol::{Caller, Durability, Refusal, Request, Response, Write};
 
 use super::{Pinned, Shared};
 use crate::{
@@ -50,8 +50,9 @@ pub(super) async fn prepare(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<PrepareReply>, Failure> {
-    let (PrepareRequest { ops }, _charge) =
+    let (PrepareRequest { ops, token }, _charge) =
         service.receive_json(body, service.write_limit_bytes(&caller)).await?;
+    service.reach(token).await?;
     let request = |writes| Request::Prepare(caller.clone(), writes);
     let Response::Prepared(stamp) = service.ask_to_write(&caller, &ops, request).await? else {
         unreachable!("preparing is answered by Prepared");
@@ -76,10 +77,20 @@ pub(super) async fn commit(
     body: Body,
 ) -> Result<Json<WriteReply>, Failure> {
     let limit_bytes = service.commit_limit_bytes(&caller);
-    let (CommitRequest { stamp, wait }, _charge) = service.receive_json(body, limit_bytes).await?;
+    let (CommitRequest { stamp, wait, token }, _charge) =
+        service.receive_json(body, limit_bytes).await?;
     let request =
         Request::Commit(service.keyring.keys().cipher.open_stamp(&caller, &stamp)?, wait.into());
-    service.written(service.inbox.request(request).await?)
+    let earlier = service.reach(token).await?;
+    let response = match (service.inbox.request(request).await?, earlier) {
+        (Response::Written(Durability::Safe, own), Some(earlier)) => {
+            // A safe write shows here, so this edge's own edits stand for it.
+            let join = service.inbox.read(move |edge| Ok(edge.join_read_tokens(earlier, &own)));
+            Response::Written(Durability::Safe, join.await?)
+        }
+        (response, _) => response,
+    };
+    service.written(response)
 }
 
 impl Pinned {

@@ -6,6 +6,7 @@ mod export;
 mod files;
 mod flow;
 mod lattice;
+mod pgoutput;
 mod slices;
 mod sockets;
 mod values;
@@ -24,7 +25,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 25] = [
+pub static TARGETS: [Target; 26] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
@@ -47,6 +48,7 @@ pub static TARGETS: [Target; 25] = [
     Target { name: "csv", run: files::csv, samples: files::csv_files },
     Target { name: "value-text", run: values::text, samples: values::texts },
     Target { name: "lattice", run: lattice::pair, samples: lattice::pairs },
+    Target { name: "pgoutput", run: pgoutput::message, samples: pgoutput::messages },
     Target { name: "http", run: sockets::request, samples: sockets::requests },
     Target { name: "link", run: sockets::link, samples: sockets::links },
     Target { name: "bearer-token", run: sockets::token, samples: sockets::tokens },

@@ -82,7 +82,7 @@ pub(super) fn write(
             Error::InDoubt { .. } => {
                 anyhow!("{}\nThen go on with --skip {last_line}.", explain(error))
             }
-            _ => stopped(locate(&error.to_string(), &line_numbers)),
+            _ => stopped(locate(&error, &line_numbers)),
         })?;
         // Once one batch is only saved, so is the whole, and the others need not wait.
         if reply.state == Durability::Saved {
@@ -137,12 +137,10 @@ fn next_batch(
 }
 
 /// Turns the edge's `ops[3]: …` into the line that the operation came from.
-fn locate(message: &str, line_numbers: &[usize]) -> anyhow::Error {
-    let located = message.strip_prefix("ops[").and_then(|rest| {
-        let (index, rest) = rest.split_once("]: ")?;
-        Some(anyhow!("line {}: {rest}", line_numbers.get(index.parse::<usize>().ok()?)?))
-    });
-    located.unwrap_or_else(|| anyhow!("{message}"))
+fn locate(error: &Error, line_numbers: &[usize]) -> anyhow::Error {
+    let located = (error.refused_operation())
+        .and_then(|(index, cause)| Some(anyhow!("line {}: {cause}", line_numbers.get(index)?)));
+    located.unwrap_or_else(|| anyhow!("{error}"))
 }
 
 fn stopped(error: &anyhow::Error, lines_done: usize) -> anyhow::Error {

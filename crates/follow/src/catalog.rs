@@ -1,0 +1,104 @@
+//! What PostgreSQL's catalog says of a publication. Logical replication tells nothing of DDL, so
+//! this is read again with every snapshot.
+
+use anyhow::{Context, Result, ensure};
+use postgres::{Client, Row, Statement};
+use postgres_protocol::escape::escape_identifier;
+
+/// A published table. A session lasts only while this stays the same.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Source {
+    pub oid: u32,
+    pub schema: String,
+    pub name: String,
+    pub columns: Vec<SourceColumn>,
+    /// The columns of its replica identity index, or else of its primary key.
+    pub key: Vec<String>,
+    /// The publication's `WHERE`.
+    pub filter: Option<String>,
+    is_partitioned: bool,
+    /// Changes if the table, or a partition, may have been out of the publication for a while.
+    membership: String,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct SourceColumn {
+    pub name: String,
+    /// As SQL writes it.
+    pub type_name: String,
+    /// The function that writes its values as text. A domain has that of its base type.
+    pub output: String,
+}
+
+pub struct Published {
+    pub source: Source,
+    /// Changes with any DDL that may change rows unheard, as `ALTER COLUMN … USING` does.
+    pub revision: String,
+}
+
+impl Source {
+    /// The table as `FROM` and `LOCK` name it. Tables that inherit from it are published apart.
+    pub fn in_sql(&self) -> String {
+        let only = if self.is_partitioned { "" } else { "ONLY " };
+        format!("{only}{}.{}", escape_identifier(&self.schema), escape_identifier(&self.name))
+    }
+}
+
+/// Reads one publication's tables.
+pub struct Catalog {
+    publication: String,
+    query: Statement,
+}
+
+impl Catalog {
+    pub fn new(database: &mut Client, publication: &str) -> Result<Self> {
+        let query = database.prepare(include_str!("catalog.sql"))?;
+        Ok(Self { publication: publication.into(), query })
+    }
+
+    pub fn read(&self, database: &mut Client) -> Result<Vec<Published>> {
+        Ok(database.query(&self.query, &[&self.publication])?.iter().map(published).collect())
+    }
+}
+
+fn published(row: &Row) -> Published {
+    let list = |name| row.get::<_, Vec<String>>(name).into_iter();
+    let columns = list("names").zip(list("types")).zip(list("outputs"));
+    let source = Source {
+        oid: row.get("oid"),
+        schema: row.get("schemaname"),
+        name: row.get("tablename"),
+        columns: columns
+            .map(|((name, type_name), output)| SourceColumn { name, type_name, output })
+            .collect(),
+        key: row.get("key"),
+        filter: row.get("rowfilter"),
+        is_partitioned: row.get("is_partitioned"),
+        membership: row.get("membership"),
+    };
+    Published { source, revision: row.get("revision") }
+}
+
+/// Fails unless the server can tell of every change to the publication's tables.
+pub fn check_server(database: &mut Client, publication: &str) -> Result<()> {
+    let query = "SELECT current_setting('server_version_num')::int >= 150000 AS is_recent,
+        current_setting('wal_level') = 'logical' AS is_logical";
+    let server = database.query_one(query, &[])?;
+    ensure!(server.get::<_, bool>("is_recent"), "following needs PostgreSQL 15 or later");
+    ensure!(
+        server.get::<_, bool>("is_logical"),
+        "PostgreSQL needs wal_level = logical; set that, and restart it"
+    );
+    let query = "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate
+        FROM pg_publication WHERE pubname = $1";
+    let name = escape_identifier(publication);
+    let found = database.query_opt(query, &[&publication])?.with_context(|| {
+        format!("the database has no publication {name}; run CREATE PUBLICATION {name} FOR TABLE …")
+    })?;
+    ensure!(
+        found.get::<_, bool>(0),
+        "the publication leaves out some kinds of change; run \
+         ALTER PUBLICATION {name} SET (publish = 'insert, update, delete, truncate')"
+    );
+    Ok(())
+}

@@ -1,0 +1,48 @@
+-- The tables of the publication $1. A catalog row's xmin changes whenever the row does.
+SELECT c.oid, t.schemaname::text, t.tablename::text, t.rowfilter, c.relkind = 'p' AS is_partitioned,
+    columns.names, columns.types, columns.outputs,
+    ARRAY(
+        SELECT a.attname::text
+        FROM pg_index i
+        JOIN pg_attribute a
+            ON a.attrelid = c.oid AND a.attnum = ANY ((i.indkey::int2[])[:i.indnkeyatts - 1])
+        WHERE i.indrelid = c.oid
+            AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
+        ORDER BY a.attnum
+    ) AS key,
+    concat_ws(
+        ' ', p.xmin, tree.oids,
+        ARRAY(SELECT r.oid FROM pg_publication_rel r WHERE r.prpubid = p.oid ORDER BY 1),
+        ARRAY(SELECT s.oid FROM pg_publication_namespace s WHERE s.pnpubid = p.oid ORDER BY 1)
+    ) AS membership,
+    concat_ws(
+        ' ', c.xmin, tree.versions, columns.versions,
+        ARRAY(
+            SELECT e.xmin::text FROM pg_enum e
+            WHERE e.enumtypid = ANY (columns.type_oids) OR columns.has_nested_types
+            ORDER BY e.oid
+        )
+    ) AS revision
+FROM pg_publication p
+JOIN pg_publication_tables t USING (pubname)
+JOIN pg_namespace n ON n.nspname = t.schemaname
+JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename,
+LATERAL (
+    SELECT array_agg(part.oid ORDER BY part.oid) AS oids,
+        array_agg(part.xmin::text ORDER BY part.oid) AS versions
+    FROM pg_class part
+    WHERE part.oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid)))
+) tree,
+LATERAL (
+    SELECT coalesce(array_agg(a.attname::text ORDER BY a.attnum), '{}') AS names,
+        coalesce(array_agg(format_type(a.atttypid, a.atttypmod) ORDER BY a.attnum), '{}') AS types,
+        coalesce(array_agg(y.typoutput::text ORDER BY a.attnum), '{}') AS outputs,
+        array_agg(a.xmin::text ORDER BY a.attnum) AS versions,
+        array_agg(y.oid) AS type_oids,
+        bool_or(y.typtype NOT IN ('b', 'e') OR y.typcategory = 'A') AS has_nested_types
+    FROM pg_attribute a
+    JOIN pg_type y ON y.oid = a.atttypid
+    WHERE a.attrelid = c.oid AND a.attname = ANY (t.attnames)
+) columns
+WHERE p.pubname = $1 AND t.schemaname <> 'driftwood'
+ORDER BY t.tablename, t.schemaname

@@ -1,0 +1,213 @@
+//! Which keys have changed, as far as a snapshot can see.
+//!
+//! The stream may tell of a commit that a snapshot does not show, even one taken afterwards:
+//! PostgreSQL logs a commit before it shows it. Such keys wait for a snapshot that does.
+
+use std::{
+    collections::{HashMap, HashSet},
+    mem,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use pgwire_replication::ReplicationEvent;
+
+use crate::{
+    pgoutput::{self, Message, Tuple},
+    table::Table,
+};
+
+/// When a table's changed keys take more memory than this, all its rows are compared instead.
+const KEYS_BYTES_MAX: usize = 4 << 20;
+/// About what a column of a key takes in memory, beside its text.
+const OVERHEAD_BYTES: usize = 96;
+/// From 1970 to 2000, where PostgreSQL's time begins.
+const POSTGRES_EPOCH: Duration = Duration::from_secs(946_684_800);
+
+/// A key's columns as PostgreSQL writes them, in the cluster's order.
+pub type TextKey = Vec<String>;
+
+/// Which transactions a snapshot shows, by the low 32 bits of their ids.
+pub struct Snapshot {
+    pub first_unseen: u32,
+    pub in_progress: HashSet<u32>,
+}
+
+impl Snapshot {
+    fn shows(&self, committed: u32) -> bool {
+        // Ids wrap around, and those in use are within 2^31 of each other.
+        committed.wrapping_sub(self.first_unseen).cast_signed() < 0
+            && !self.in_progress.contains(&committed)
+    }
+}
+
+/// The rows of one table that may differ from the cluster's.
+pub enum Scope {
+    Keys { keys: HashSet<TextKey>, size_bytes: usize },
+    Whole,
+}
+
+/// What some transactions have changed.
+#[derive(Default)]
+pub struct Changed {
+    pub tables: HashMap<u32, Scope>,
+    /// When the first of them committed, by PostgreSQL's clock.
+    pub since: Option<SystemTime>,
+}
+
+impl Changed {
+    /// Without a key, any row may have changed.
+    fn add(&mut self, table: u32, key: Option<TextKey>) {
+        let empty = || Scope::Keys { keys: HashSet::new(), size_bytes: 0 };
+        match (self.tables.entry(table).or_insert_with(empty), key) {
+            (Scope::Keys { keys, size_bytes }, Some(key)) if *size_bytes < KEYS_BYTES_MAX => {
+                let key_bytes: usize = key.iter().map(|text| text.len() + OVERHEAD_BYTES).sum();
+                *size_bytes += if keys.insert(key) { key_bytes } else { 0 };
+            }
+            (scope, _) => *scope = Scope::Whole,
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.since = self.since.into_iter().chain(other.since).min();
+        for (table, scope) in other.tables {
+            match scope {
+                Scope::Keys { keys, .. } => {
+                    keys.into_iter().for_each(|it| self.add(table, Some(it)))
+                }
+                Scope::Whole => self.add(table, None),
+            }
+        }
+    }
+}
+
+/// Gathers changed keys from the stream.
+#[derive(Default)]
+pub struct Changes {
+    /// For each followed table, the names of its key's columns.
+    key_names: HashMap<u32, Vec<String>>,
+    /// Their places in the stream's tuples, if the tuples have them all.
+    key_places: HashMap<u32, Option<Vec<usize>>>,
+    snapshot: Option<Snapshot>,
+    /// The transaction that is being received, and its id.
+    open: Changed,
+    open_id: u32,
+    shown: Changed,
+    /// Transactions that `snapshot` does not show, by their ids.
+    unshown: HashMap<u32, Changed>,
+}
+
+impl Changes {
+    pub fn new<'a>(tables: impl Iterator<Item = &'a Table>) -> Self {
+        let names = |table: &Table| table.key().iter().map(|it| it.name.clone()).collect();
+        Self { key_names: tables.map(|it| (it.source.oid, names(it))).collect(), ..Self::default() }
+    }
+
+    /// Whether a new snapshot may show more changes.
+    pub fn are_waiting(&self) -> bool {
+        !self.unshown.is_empty()
+    }
+
+    pub fn advance_to(&mut self, snapshot: Snapshot) {
+        let shown = self.unshown.extract_if(|&id, _| snapshot.shows(id));
+        shown.for_each(|(_, changed)| self.shown.merge(changed));
+        self.snapshot = Some(snapshot);
+    }
+
+    /// All that has been received, that the snapshot shows, and that was not taken before.
+    pub fn take_shown(&mut self) -> Changed {
+        mem::take(&mut self.shown)
+    }
+
+    pub fn receive(&mut self, event: &ReplicationEvent) -> Result<()> {
+        match event {
+            ReplicationEvent::Begin { xid, commit_time_micros, .. } => {
+                let time =
+                    POSTGRES_EPOCH + Duration::from_micros((*commit_time_micros).try_into()?);
+                (self.open_id, self.open.since) = (*xid, Some(SystemTime::UNIX_EPOCH + time));
+            }
+            ReplicationEvent::XLogData { data, .. } => {
+                self.note(pgoutput::decode(data).context("cannot read a message of pgoutput")?);
+            }
+            ReplicationEvent::Commit { .. } if !self.open.tables.is_empty() => {
+                let changed = mem::take(&mut self.open);
+                match self.snapshot.as_ref().is_some_and(|it| it.shows(self.open_id)) {
+                    true => self.shown.merge(changed),
+                    false => _ = self.unshown.insert(self.open_id, changed),
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, message: Message) {
+        match message {
+            Message::Relation { table, columns } => {
+                if let Some(names) = self.key_names.get(&table) {
+                    let place = |name: &String| columns.iter().position(|it| it == name);
+                    self.key_places.insert(table, names.iter().map(place).collect());
+                }
+            }
+            Message::Row { table, tuples } => {
+                if let Some(places) = self.key_places.get(&table) {
+                    for tuple in tuples {
+                        self.open.add(table, places.as_ref().and_then(|it| key_of(&tuple, it)));
+                    }
+                }
+            }
+            Message::Truncate(tables) => tables.into_iter().for_each(|it| self.open.add(it, None)),
+            Message::Other => {}
+        }
+    }
+}
+
+fn key_of(tuple: &Tuple, places: &[usize]) -> Option<TextKey> {
+    let text = |&place: &usize| String::from_utf8((*tuple.get(place)?)?.into()).ok();
+    places.iter().map(text).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_snapshot_shows_what_ended_before_it_though_ids_wrap_around() {
+        let snapshot = Snapshot { first_unseen: 5, in_progress: [u32::MAX - 1].into() };
+        let shown = [u32::MAX - 1, u32::MAX, 4, 5, 6].map(|id| snapshot.shows(id));
+        assert_eq!(shown, [false, true, true, false, false]);
+    }
+
+    #[test]
+    fn a_commit_that_is_streamed_before_it_shows_waits_for_a_snapshot_that_shows_it() {
+        let (mut changes, lsn) = (Changes::default(), pgwire_replication::Lsn::from_u64(1));
+        let data = b"T\0\0\0\x01\0\0\0\0\x07"[..].into();
+        for event in [
+            ReplicationEvent::Begin { final_lsn: lsn, xid: 3, commit_time_micros: 0 },
+            ReplicationEvent::XLogData {
+                wal_start: lsn,
+                wal_end: lsn,
+                server_time_micros: 0,
+                data,
+            },
+            ReplicationEvent::Commit { lsn, end_lsn: lsn, commit_time_micros: 0 },
+        ] {
+            changes.receive(&event).unwrap();
+        }
+        changes.advance_to(Snapshot { first_unseen: 5, in_progress: [3].into() });
+        assert!(changes.take_shown().tables.is_empty() && changes.are_waiting());
+        changes.advance_to(Snapshot { first_unseen: 5, in_progress: [].into() });
+        assert!(changes.take_shown().tables.contains_key(&7) && !changes.are_waiting());
+    }
+
+    #[test]
+    fn many_keys_give_way_to_the_whole_table_but_one_busy_key_does_not() {
+        let mut changed = Changed::default();
+        for number in 0..100_000 {
+            changed.add(1, Some(vec![number.to_string()]));
+            changed.add(2, Some(vec!["busy".into()]));
+        }
+        assert!(matches!(changed.tables[&1], Scope::Whole));
+        assert!(matches!(&changed.tables[&2], Scope::Keys { keys, .. } if keys.len() == 1));
+    }
+}

@@ -1,0 +1,104 @@
+//! The right to follow, and the little that a follower leaves in PostgreSQL for the next.
+//!
+//! The right is an advisory lock, and writes are logged on the connection that holds it. So a
+//! follower that has lost its lock cannot log a write, and the next holder finds all that it did.
+
+use std::{
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Context, Result};
+use postgres::{Client, types::ToSql};
+
+use crate::{Follower, RETRY_PAUSE, catalog::check_server};
+
+/// The prefix of the markers that followers put in the WAL.
+const MARKER_PREFIX: &str = "driftwood";
+
+pub struct Lease {
+    database: Client,
+    name: String,
+    renew_every: Duration,
+    used_at: Instant,
+}
+
+/// A write that may have been committed.
+pub struct LoggedWrite {
+    pub number: i64,
+    /// Stands for all earlier writes.
+    pub read_token: Option<String>,
+    pub stamp: String,
+}
+
+impl Lease {
+    /// Waits until no other follower of this name is at work, and calls `standing_by` meanwhile.
+    pub fn take(follower: &Follower, mut standing_by: impl FnMut()) -> Result<Self> {
+        let (mut database, name) = (follower.database.connect()?, follower.name.clone());
+        check_server(&mut database, &follower.publication)?;
+        let lock = "SELECT pg_try_advisory_lock(hashtextextended('driftwood follow ' || $1, 0))";
+        while !database.query_one(lock, &[&name])?.get::<_, bool>(0) {
+            standing_by();
+            thread::sleep(RETRY_PAUSE);
+        }
+        let takeover_ms = follower.takeover.as_millis();
+        database.batch_execute(&format!(
+            "SET idle_session_timeout = {takeover_ms}; SET tcp_user_timeout = {takeover_ms};
+             SET synchronous_commit = on; SET default_transaction_isolation = 'read committed'"
+        ))?;
+        (database.batch_execute(include_str!("lease.sql")))
+            .context("cannot make the follower's own tables, in the schema driftwood")?;
+        Ok(Self { database, name, renew_every: follower.takeover / 4, used_at: Instant::now() })
+    }
+
+    /// Shows PostgreSQL that this follower is alive. It is cheap to call often.
+    pub fn renew(&mut self) -> Result<()> {
+        if self.used_at.elapsed() < self.renew_every { Ok(()) } else { self.run("SELECT $1", &[]) }
+    }
+
+    /// The last two writes, the earlier first.
+    pub fn logged_writes(&mut self) -> Result<Vec<LoggedWrite>> {
+        let query = "SELECT number, read_token, stamp FROM driftwood.follower_writes
+            WHERE follower = $1 ORDER BY number";
+        let rows = self.database.query(query, &[&self.name])?.into_iter();
+        Ok(rows
+            .map(|it| LoggedWrite { number: it.get(0), read_token: it.get(1), stamp: it.get(2) })
+            .collect())
+    }
+
+    /// Logs a write durably, and forgets those before the previous one.
+    pub fn log(&mut self, write: &LoggedWrite) -> Result<()> {
+        let statement = "WITH forgotten AS (
+                DELETE FROM driftwood.follower_writes WHERE follower = $1 AND number + 1 < $2
+            )
+            INSERT INTO driftwood.follower_writes VALUES ($1, $2, $3, $4)
+            ON CONFLICT (follower, number) DO UPDATE SET read_token = $3";
+        self.run(statement, &[&write.number, &write.read_token, &write.stamp])
+    }
+
+    pub fn forget_writes(&mut self) -> Result<()> {
+        self.run("DELETE FROM driftwood.follower_writes WHERE follower = $1", &[])
+    }
+
+    /// Puts a new marker in the stream, after every transaction that has committed, and gives it.
+    pub fn emit_marker(&mut self) -> Result<String> {
+        let suffix = format!(" {:016x}", rand::random::<u64>());
+        let statement = "SELECT pg_logical_emit_message(true, $2, $1::text || $3::text)";
+        self.run(statement, &[&MARKER_PREFIX, &suffix])?;
+        Ok(self.name.clone() + &suffix)
+    }
+
+    /// Notes, for monitoring, that the cluster has safe all that was committed by `time`.
+    pub fn note_current(&mut self, time: SystemTime) -> Result<()> {
+        let statement = "INSERT INTO driftwood.followers VALUES ($1, $2)
+            ON CONFLICT (name) DO UPDATE SET current_as_of = $2";
+        self.run(statement, &[&time])
+    }
+
+    /// `$1` is the follower's name.
+    fn run(&mut self, statement: &str, others: &[&(dyn ToSql + Sync)]) -> Result<()> {
+        self.database.execute(statement, &[&[&self.name as _], others].concat())?;
+        self.used_at = Instant::now();
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! Keeps a cluster's tables equal to those of a PostgreSQL publication.
+//!
+//! Logical replication tells only *which keys* have changed. Their rows are then read from a new
+//! snapshot, and compared with what the cluster has. So no old transaction is ever replayed, and no
+//! position has to survive: each session takes a temporary slot, and begins by comparing every row.
+//! See `journal/following.md`.
+//!
+//! Invariant: each write is made from a snapshot no older than that of the write before it, and at
+//! an edge that has all earlier writes, whichever follower made them.
+
+mod catalog;
+mod changes;
+mod lease;
+mod mirror;
+pub mod pgoutput;
+mod session;
+mod stream;
+mod table;
+mod writer;
+
+use std::{convert::Infallible, thread, time::Duration};
+
+use anyhow::Result;
+use driftwood_client::Client;
+use driftwood_postgres::Database;
+use serde::Serialize;
+
+use crate::{lease::Lease, session::Session, writer::Writer};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// What to follow, and how.
+pub struct Follower {
+    /// The primary.
+    pub database: Database,
+    /// The publication's name, without quotes.
+    pub publication: String,
+    /// Of the followers that share a name, one works and the others stand by.
+    pub name: String,
+    /// For how long this follower may be silent before another takes its place.
+    pub takeover: Duration,
+    /// How often to tell of [`Event::Progress`].
+    pub report_every: Duration,
+    /// Whether to forget the writes of earlier followers, which a restored cluster lacks for good.
+    pub reset: bool,
+}
+
+/// What a follower tells its operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// Another follower of the same name is at work.
+    StandingBy,
+    /// A session has begun, and compares every row.
+    Comparing {
+        /// The publication's tables.
+        tables: Vec<String>,
+    },
+    /// Logical replication cannot start until older transactions end. Tables are compared meanwhile.
+    Polling,
+    /// The comparison is safe, and changes are followed from here on.
+    Following(Progress),
+    /// What has been done since the last report.
+    Progress(Progress),
+    /// The session has ended, and another will be tried.
+    Retrying {
+        /// Why.
+        cause: String,
+    },
+}
+
+/// Some work that is safe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Progress {
+    /// Rows that were inserted or updated.
+    pub written: u64,
+    /// Rows that were deleted.
+    pub deleted: u64,
+    /// The longest time from a commit, or else from a snapshot, until the cluster had it safe.
+    pub lag_ms: u64,
+}
+
+/// A reason to begin a new session that is nobody's mistake.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Interruption(&'static str);
+
+impl Follower {
+    /// Follows until something needs an operator. `cluster` gives a new client for each session.
+    pub fn run(
+        mut self,
+        cluster: impl Fn() -> Result<Client>,
+        mut tell: impl FnMut(&Event),
+    ) -> Result<Infallible> {
+        let mut last = None;
+        let mut tell = |event: Event| {
+            if matches!(event, Event::Progress(_)) || last.as_ref() != Some(&event) {
+                tell(last.insert(event));
+            }
+        };
+        loop {
+            let mut has_followed = false;
+            let Err(error) = self.run_session(cluster()?, &mut |event| {
+                has_followed |= matches!(event, Event::Following(_));
+                tell(event);
+            });
+            // A session's view of either schema may be out of date, so only a new one gives up.
+            if !has_followed && !is_transient(&error) {
+                return Err(error);
+            }
+            tell(Event::Retrying { cause: format!("{error:#}") });
+            if !has_followed {
+                thread::sleep(RETRY_PAUSE);
+            }
+        }
+    }
+
+    fn run_session(&mut self, client: Client, tell: &mut dyn FnMut(Event)) -> Result<Infallible> {
+        let mut lease = Lease::take(self, || tell(Event::StandingBy))?;
+        if self.reset {
+            lease.forget_writes()?;
+            self.reset = false;
+        }
+        Session::open(self, Writer::resume(client, lease)?)?.run(tell)
+    }
+}
+
+fn is_transient(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| {
+        cause.is::<Interruption>()
+            || cause.downcast_ref().is_some_and(driftwood_postgres::is_transient)
+            || cause.downcast_ref().is_some_and(stream::is_transient)
+            || cause.downcast_ref().is_some_and(writer::is_transient)
+    })
+}

@@ -1,0 +1,194 @@
+//! Following, for as long as the connections last and the publication keeps its shape.
+//!
+//! Each *round* takes the cluster from one snapshot of PostgreSQL to a later one.
+
+use std::{
+    convert::Infallible,
+    mem, thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Result, bail, ensure};
+use pgwire_replication::{Lsn, ReplicationEvent};
+use postgres::{Client, error::SqlState};
+
+use crate::{
+    Event, Follower, Interruption,
+    catalog::{Catalog, check_server},
+    changes::{Changed, Changes, Scope, Snapshot},
+    mirror::Mirror,
+    stream::Stream,
+    table::{TEXT_FORMS, Table},
+    writer::Writer,
+};
+
+/// Rounds begin at least this far apart, so that a busy table is read and written in batches.
+const ROUND_GAP_MIN: Duration = Duration::from_millis(50);
+/// And at most this far, since only a round notices DDL.
+const ROUND_GAP_MAX: Duration = Duration::from_secs(1);
+/// A stream that owes a marker, and is silent for this long, is taken for broken.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+/// Row security would hide rows in silence, and with this is an error. The timeouts free the locks
+/// of a follower that hangs.
+const READER_SETTINGS: &str = "SET row_security = off; SET jit = off; SET statement_timeout = 0;
+    SET idle_session_timeout = 0; SET idle_in_transaction_session_timeout = '2min';
+    SET tcp_user_timeout = '2min'";
+const RESHAPED: Interruption = Interruption("the publication or its tables have changed");
+
+pub struct Session<'a> {
+    follower: &'a Follower,
+    reader: Client,
+    catalog: Catalog,
+    stream: Stream,
+    changes: Changes,
+    tables: Vec<Followed>,
+    writer: Writer,
+    noted_current_at: Option<Instant>,
+}
+
+struct Followed {
+    mirror: Mirror,
+    /// Its revision when it was last compared whole with the stream running.
+    revision: Option<String>,
+}
+
+impl<'a> Session<'a> {
+    /// Checks that every table fits, and reads what the cluster has of each.
+    pub fn open(follower: &'a Follower, mut writer: Writer) -> Result<Self> {
+        let schema = writer.schema()?;
+        let mut reader = follower.database.connect()?;
+        reader.batch_execute(&format!("{TEXT_FORMS}; {READER_SETTINGS}"))?;
+        let catalog = Catalog::new(&mut reader, &follower.publication)?;
+        let sources = Vec::from_iter(catalog.read(&mut reader)?.into_iter().map(|it| it.source));
+        // Once more, since a follower may have stood by for long. Any later change ends the session.
+        check_server(&mut reader, &follower.publication)?;
+        if let Some([one, other]) = sources.windows(2).find(|it| it[0].name == it[1].name) {
+            bail!("table {} is published from both {} and {}", one.name, one.schema, other.schema);
+        }
+        let fitted = sources.into_iter().map(|source| Table::fit(source, &schema));
+        let fitted = fitted.collect::<Result<Vec<_>>>()?;
+        let changes = Changes::new(fitted.iter());
+        let stream = Stream::open(&follower.database, &follower.publication)?;
+        let load = |it| Ok(Followed { mirror: Mirror::load(it, &mut writer)?, revision: None });
+        let tables = fitted.into_iter().map(load).collect::<Result<_>>()?;
+        let noted_current_at = None;
+        Ok(Self { follower, reader, catalog, stream, changes, tables, writer, noted_current_at })
+    }
+
+    pub fn run(mut self, tell: &mut dyn FnMut(Event)) -> Result<Infallible> {
+        let names = self.tables.iter().map(|it| it.mirror.table.source.name.clone());
+        tell(Event::Comparing { tables: names.collect() });
+        let mut began = Instant::now();
+        // Resting for as long as the last round took keeps the load of polling to a half.
+        let rest_max = self.follower.takeover / 2;
+        while !self.stream.has_started(began.elapsed().max(ROUND_GAP_MAX).min(rest_max))? {
+            tell(Event::Polling);
+            began = Instant::now();
+            self.round(false)?;
+        }
+        self.round(true)?;
+        tell(Event::Following(mem::take(&mut self.writer.progress)));
+        let mut reported_at = Instant::now();
+        loop {
+            while !self.changes.are_waiting()
+                && let Some(wait) = ROUND_GAP_MAX.checked_sub(began.elapsed())
+                && let Some(event) = self.stream.next(wait)?
+            {
+                self.changes.receive(&event)?;
+            }
+            thread::sleep(ROUND_GAP_MIN.saturating_sub(began.elapsed()));
+            began = Instant::now();
+            self.round(true)?;
+            if reported_at.elapsed() >= self.follower.report_every {
+                tell(Event::Progress(mem::take(&mut self.writer.progress)));
+                reported_at = Instant::now();
+            }
+        }
+    }
+
+    /// Makes the cluster equal to a new snapshot, and returns once that is safe.
+    fn round(&mut self, has_stream: bool) -> Result<()> {
+        let (snapshot_time, began) = (self.take_snapshot()?, Instant::now());
+        let published = self.catalog.read(&mut self.reader)?;
+        // A transaction that wrote a table before it was published is not streamed, and may still
+        // be open. Only a new slot waits for those.
+        let known = self.tables.iter().map(|it| &it.mirror.table.source);
+        ensure!(known.eq(published.iter().map(|it| &it.source)), RESHAPED);
+        let position = has_stream.then(|| self.read_stream_to_now()).transpose()?;
+
+        let Changed { tables: scopes, since } = self.changes.take_shown();
+        for (table, published) in self.tables.iter_mut().zip(published) {
+            let scope = match table.revision.as_ref() == Some(&published.revision) {
+                true => scopes.get(&published.source.oid),
+                false => Some(&Scope::Whole),
+            };
+            if let Some(scope) = scope {
+                table.mirror.compare(scope, &mut self.reader, &mut self.writer)?;
+            }
+            table.revision = has_stream.then_some(published.revision);
+        }
+        self.reader.batch_execute("COMMIT")?;
+        self.writer.flush()?;
+
+        position.into_iter().for_each(|position| self.stream.confirm(position));
+        let waited = since.and_then(|it| snapshot_time.duration_since(it).ok()).unwrap_or_default();
+        let lag_ms = &mut self.writer.progress.lag_ms;
+        *lag_ms = ((waited + began.elapsed()).as_millis() as u64).max(*lag_ms);
+        if self.noted_current_at.is_none_or(|it| it.elapsed() >= ROUND_GAP_MAX) {
+            self.writer.check_cluster()?;
+            self.writer.lease.note_current(snapshot_time)?;
+            self.noted_current_at = Some(began);
+        }
+        Ok(())
+    }
+
+    /// Opens a transaction on the reader, and gives its time by PostgreSQL's clock.
+    fn take_snapshot(&mut self) -> Result<SystemTime> {
+        // A table that is truncated or rewritten after a snapshot looks empty in it, so the locks
+        // come first. Waiting for one while holding another could deadlock a user's migration.
+        let lock = |it: &Followed| {
+            format!("LOCK {} IN ACCESS SHARE MODE NOWAIT;", it.mirror.table.source.in_sql())
+        };
+        let locks = String::from_iter(self.tables.iter().map(lock));
+        let begin = format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {locks}");
+        while let Err(error) = self.reader.batch_execute(&begin) {
+            match error.code() {
+                Some(&SqlState::LOCK_NOT_AVAILABLE) => {}
+                Some(&SqlState::UNDEFINED_TABLE | &SqlState::INVALID_SCHEMA_NAME) => {
+                    bail!(RESHAPED)
+                }
+                _ => bail!(error),
+            }
+            self.reader.batch_execute("ROLLBACK")?;
+            self.writer.lease.renew()?;
+            thread::sleep(ROUND_GAP_MIN);
+        }
+        let query = "SELECT now(), pg_snapshot_xmax(it)::text::bigint,
+            ARRAY(SELECT pg_snapshot_xip(it)::text::bigint) FROM pg_current_snapshot() it";
+        let row = self.reader.query_typed_one(query, &[])?;
+        let in_progress = row.get::<_, Vec<i64>>(2).into_iter().map(|id| id as u32).collect();
+        self.changes
+            .advance_to(Snapshot { first_unseen: row.get::<_, i64>(1) as u32, in_progress });
+        Ok(row.get(0))
+    }
+
+    /// Receives every transaction that has committed, and so all that the snapshot shows.
+    fn read_stream_to_now(&mut self) -> Result<Lsn> {
+        let (marker, mut heard_at) = (self.writer.lease.emit_marker()?, Instant::now());
+        loop {
+            match self.stream.next(ROUND_GAP_MIN)? {
+                Some(ReplicationEvent::Message { content, lsn, .. }) if content == marker => {
+                    return Ok(lsn);
+                }
+                Some(event) => {
+                    self.changes.receive(&event)?;
+                    heard_at = Instant::now();
+                }
+                None => {
+                    ensure!(heard_at.elapsed() < SILENCE_MAX, Interruption("replication is silent"))
+                }
+            }
+            self.writer.lease.renew()?;
+        }
+    }
+}

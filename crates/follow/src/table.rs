@@ -1,0 +1,154 @@
+//! A published table beside the cluster's table of the same name: whether they fit, and how rows
+//! get from one to the other.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use driftwood_client::api::{ColumnSchema, RelationKind, RelationSchema, Schema, value_to_json};
+use driftwood_flow::{Type, Value};
+use driftwood_text::cell::{self, Decimal};
+use postgres::{Client, RowIter};
+use postgres_protocol::escape::escape_identifier;
+use serde_json::Value as Json;
+
+use crate::{
+    catalog::{Source, SourceColumn},
+    changes::Scope,
+};
+
+/// Makes a connection write values alike, whatever the server's own settings are.
+pub const TEXT_FORMS: &str = "SET DateStyle = 'ISO, YMD'; SET TimeZone = 'UTC';
+    SET IntervalStyle = 'postgres'; SET extra_float_digits = 3; SET bytea_output = 'hex'";
+
+pub struct Table {
+    pub source: Source,
+    /// Those of the cluster's columns that are published, the key's first.
+    pub columns: Vec<ColumnSchema>,
+}
+
+impl Table {
+    /// Fails, naming the table and the column, unless the cluster can hold the source's rows.
+    pub fn fit(source: Source, schema: &Schema) -> Result<Self> {
+        let columns = target(&source, schema).and_then(|it| fit_columns(&source, it));
+        let misfit = || format!("table {}.{} does not fit", source.schema, source.name);
+        Ok(Self { columns: columns.with_context(misfit)?, source })
+    }
+
+    pub fn key(&self) -> &[ColumnSchema] {
+        &self.columns[..self.source.key.len()]
+    }
+
+    /// The published rows within `scope`, as text, each read when it is asked for.
+    pub fn select<'a>(&self, database: &'a mut Client, scope: &Scope) -> Result<RowIter<'a>> {
+        let names = Vec::from_iter(self.columns.iter().map(|it| escape_identifier(&it.name)));
+        // A cast to text would spell some values otherwise than the stream does.
+        let text = |name| format!("CASE WHEN num_nulls({name}) = 0 THEN concat({name}) END");
+        let texts = Vec::from_iter(names.iter().map(text)).join(", ");
+        let filter = self.source.filter.as_deref().unwrap_or("true");
+        let mut query = format!("SELECT {texts} FROM {} WHERE ({filter})", self.source.in_sql());
+        // Keys are passed as one array for each of their columns.
+        let mut arrays: Vec<Vec<&str>> = Vec::new();
+        if let Scope::Keys { keys, .. } = scope {
+            let mut wanted = Vec::new();
+            for (place, column) in self.key().iter().enumerate() {
+                let theirs = find(&self.source, &column.name).expect("the key is published");
+                wanted.push(format!("unnest(${}::text[])::{}", place + 1, theirs.type_name));
+                arrays.push(keys.iter().map(|key| &*key[place]).collect());
+            }
+            let key = names[..wanted.len()].join(", ");
+            query += &format!(" AND ({key}) IN (SELECT {})", wanted.join(", "));
+        }
+        Ok(database.query_raw(&query, arrays)?)
+    }
+
+    /// A row, or a key, just as an edge would give it back.
+    pub fn values(&self, texts: &[Option<&str>]) -> Result<Vec<Json>> {
+        let convert = |(column, text): (&ColumnSchema, &Option<&str>)| {
+            value(column, *text).map(|it| value_to_json(&it)).with_context(|| {
+                let key = Vec::from_iter(texts[..self.key().len()].iter().flatten().copied());
+                let (table, key) = (&self.source.name, key.join(", "));
+                format!("table {table}, key ({key}), column {} does not fit", column.name)
+            })
+        };
+        self.columns.iter().zip(texts).map(convert).collect()
+    }
+}
+
+fn value(column: &ColumnSchema, text: Option<&str>) -> Result<Value> {
+    let Some(text) = text else {
+        ensure!(column.nullable, "it is null, and the application says NOT NULL");
+        return Ok(Value::Null);
+    };
+    let value = match column.ty {
+        Type::Bool => cell::boolean(text).map(Value::from),
+        Type::Int => cell::integer(text, Decimal::Point).ok().map(Value::from),
+        Type::Real => cell::real(text, Decimal::Point).ok().map(Value::from),
+        Type::Text => Some(text.into()),
+        Type::Bytes => cell::bytes(text).as_deref().map(Value::from),
+        logical => Some(logical.parse(text).map_err(|cause| anyhow!("{text}: {cause}"))?),
+    };
+    value.with_context(|| format!("{} cannot hold {text}", column.ty))
+}
+
+fn find<'a>(source: &'a Source, name: &str) -> Option<&'a SourceColumn> {
+    source.columns.iter().find(|column| column.name == name)
+}
+
+fn target<'a>(source: &Source, schema: &'a Schema) -> Result<&'a RelationSchema> {
+    let name = &source.name;
+    let Some(target) = schema.relations.iter().find(|it| it.name == *name) else {
+        bail!(
+            "the application has no table {name} that this role may use. Add it, or take it out \
+             of the publication. If it is a partition, set publish_via_partition_root"
+        );
+    };
+    ensure!(target.kind == RelationKind::Table, "in the application, {name} is not a plain table");
+    ensure!(target.readable && target.writable, "this role must both read and write {name}");
+    Ok(target)
+}
+
+fn fit_columns(source: &Source, target: &RelationSchema) -> Result<Vec<ColumnSchema>> {
+    ensure!(!source.key.is_empty(), "it has no primary key in PostgreSQL");
+    let key = Vec::from_iter(target.columns[..target.key_len].iter().map(|it| it.name.clone()));
+    ensure!(
+        key.len() == source.key.len() && key.iter().all(|name| source.key.contains(name)),
+        "its key is ({}) in PostgreSQL, and ({}) in the application",
+        source.key.join(", "),
+        key.join(", ")
+    );
+    for SourceColumn { name, type_name, output } in &source.columns {
+        let Some(ColumnSchema { ty, .. }) = target.columns.iter().find(|it| it.name == *name)
+        else {
+            bail!(
+                "the application has no column {name}. Add it with `driftwood apply`, or publish \
+                 a list of columns without it"
+            );
+        };
+        ensure!(
+            holds(*ty, output),
+            "column {name} is {type_name} in PostgreSQL, and {ty} in the application"
+        );
+    }
+    let (published, others): (Vec<_>, Vec<_>) =
+        target.columns.iter().cloned().partition(|it| find(source, &it.name).is_some());
+    for ColumnSchema { name, nullable, default, .. } in others {
+        ensure!(
+            !key.contains(&name) && (nullable || !default.is_null()),
+            "the application needs column {name}, which PostgreSQL does not publish"
+        );
+    }
+    Ok(published)
+}
+
+/// Whether `ty` can hold values of the PostgreSQL type that has this output function.
+fn holds(ty: Type, output: &str) -> bool {
+    matches!(
+        (ty, output),
+        (Type::Text, _)
+            | (Type::Bool, "boolout")
+            | (Type::Int | Type::Numeric, "int2out" | "int4out" | "int8out" | "numeric_out")
+            | (Type::Real, "float4out" | "float8out" | "int2out" | "int4out")
+            | (Type::Bytes, "byteaout")
+            | (Type::Date, "date_out")
+            | (Type::Timestamp, "timestamptz_out")
+            | (Type::Uuid, "uuid_out")
+    )
+}

@@ -1,0 +1,170 @@
+//! Writes to the cluster in one order, across edges and followers.
+//!
+//! A delete removes only the rows that its edge has seen. So each write is prepared at an edge that
+//! has all earlier ones, logged in PostgreSQL, and only then committed. Otherwise an insert that a
+//! dead follower left on a dead edge could outlive the row's delete.
+
+use std::{collections::HashMap, mem};
+
+use anyhow::{Context, Result, anyhow};
+use driftwood_client::{
+    Client, Error,
+    api::{Durability, ErrorCode, JsonRow, Operation, ReadRequest, Schema},
+};
+use serde_json::Value as Json;
+
+use crate::{
+    Interruption, Progress,
+    lease::{Lease, LoggedWrite},
+};
+
+const BATCH_OPERATIONS: usize = 5000;
+const BATCH_BYTES: usize = 2 << 20;
+
+pub struct Writer {
+    pub lease: Lease,
+    /// What has been done since this was last taken.
+    pub progress: Progress,
+    client: Client,
+    /// The names of each table's key columns, for errors.
+    keys: HashMap<String, Vec<String>>,
+    next_number: i64,
+    batch: Vec<Operation>,
+    batch_bytes: usize,
+}
+
+impl Writer {
+    /// Makes the writes of earlier followers safe, and has all later reads and writes follow them.
+    pub fn resume(mut client: Client, mut lease: Lease) -> Result<Self> {
+        let logged = lease.logged_writes()?;
+        let next_number = logged.last().map_or(0, |write| write.number + 1);
+        // Only the earlier write's token is used. The later one may stand for somebody else's edit
+        // that was lost with a disk before it was safe, and then no edge will ever reach it.
+        if let Some(token) = logged.first().and_then(|write| write.read_token.clone()) {
+            client = client.with_read_token(token);
+        }
+        for mut write in logged {
+            match settle(&mut client, &mut write) {
+                // Another subject made the stamp. If the cluster's keys have changed, the token is void too.
+                Err(error) if has_code(&error, ErrorCode::Invalid) => match client.read_token() {
+                    Err(Error::Refused { code: ErrorCode::Invalid, .. }) => {
+                        client.forget_read_tokens()
+                    }
+                    outcome => _ = outcome?,
+                },
+                Err(error) if has_code(&error, ErrorCode::Behind) => {
+                    return Err(error.context(
+                        "no edge that answers has the follower's earlier writes (if the cluster \
+                         was restored from a backup, run once with --reset)",
+                    ));
+                }
+                outcome => outcome.and_then(|()| lease.log(&write))?,
+            }
+        }
+        let (progress, keys, batch) = Default::default();
+        Ok(Self { lease, progress, client, keys, next_number, batch, batch_bytes: 0 })
+    }
+
+    pub fn schema(&mut self) -> Result<Schema> {
+        let schema = self.client.schema()?;
+        for relation in &schema.relations {
+            let key = relation.columns[..relation.key_len].iter().map(|it| it.name.clone());
+            self.keys.insert(relation.name.clone(), key.collect());
+        }
+        Ok(schema)
+    }
+
+    pub fn read_all(&mut self, table: &str, mut visit: impl FnMut(JsonRow)) -> Result<()> {
+        let limit = Some(20_000);
+        for page in
+            self.client.pages(ReadRequest { relation: table.into(), limit, ..Default::default() })
+        {
+            page?.rows.into_iter().for_each(&mut visit);
+            self.lease.renew()?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless an edge answers that has all that was written.
+    pub fn check_cluster(&mut self) -> Result<()> {
+        Ok(self.client.read_token().map(drop)?)
+    }
+
+    /// Adds to the open batch, which is first written if it is full.
+    pub fn push(&mut self, operation: Operation) -> Result<()> {
+        let size_bytes = serde_json::to_vec(&operation)?.len();
+        if self.batch.len() == BATCH_OPERATIONS || self.batch_bytes + size_bytes > BATCH_BYTES {
+            self.flush()?;
+        }
+        match operation {
+            Operation::Delete { .. } => self.progress.deleted += 1,
+            _ => self.progress.written += 1,
+        }
+        self.batch.push(operation);
+        self.batch_bytes += size_bytes;
+        Ok(())
+    }
+
+    /// Returns once all that was pushed is safe.
+    pub fn flush(&mut self) -> Result<()> {
+        let batch = mem::take(&mut self.batch);
+        self.batch_bytes = 0;
+        if batch.is_empty() { Ok(()) } else { self.write(&batch) }
+    }
+
+    fn write(&mut self, operations: &[Operation]) -> Result<()> {
+        let stamp = match self.client.prepare_in_order(operations.into()) {
+            Ok(stamp) => stamp,
+            Err(error) => return Err(self.locate(&error, operations).unwrap_or(error.into())),
+        };
+        // The first write follows none, and its token is not yet known to outlive a lost disk.
+        let read_token = Some(self.client.read_token()?).filter(|_| self.next_number > 0);
+        let write = LoggedWrite { number: self.next_number, read_token, stamp };
+        self.lease.log(&write)?;
+        self.next_number += 1;
+        commit(&mut self.client, write.stamp)
+    }
+
+    /// Turns the edge's `ops[3]: …` into the table and key of that operation.
+    fn locate(&self, error: &Error, operations: &[Operation]) -> Option<anyhow::Error> {
+        let (index, cause) = error.refused_operation()?;
+        let operation = operations.get(index)?;
+        let key = match operation {
+            Operation::Insert { variable, row } => {
+                self.keys[variable].iter().map(|name| row[name].clone()).collect()
+            }
+            Operation::Update { key, .. } | Operation::Delete { key, .. } => key.clone(),
+            _ => return None,
+        };
+        let key = Vec::from_iter(key.iter().map(Json::to_string)).join(", ");
+        Some(anyhow!("table {}, key ({key}) does not fit: {cause}", operation.variable()))
+    }
+}
+
+/// Commits a logged write again, and gives it a token that edges have reached.
+fn settle(client: &mut Client, write: &mut LoggedWrite) -> Result<()> {
+    write.read_token = Some(client.read_token()?);
+    commit(client, write.stamp.clone()).context("cannot settle the follower's last writes")
+}
+
+fn commit(client: &mut Client, stamp: String) -> Result<()> {
+    match client.commit_in_order(stamp)?.state {
+        Durability::Safe => Ok(()),
+        Durability::Saved => Err(Interruption("no edge that answers can make a write safe").into()),
+    }
+}
+
+fn has_code(error: &anyhow::Error, wanted: ErrorCode) -> bool {
+    let cause = error.downcast_ref().map(|error| match error {
+        Error::InDoubt { cause, .. } => &**cause,
+        other => other,
+    });
+    matches!(cause, Some(Error::Refused { code, .. }) if *code == wanted)
+}
+
+pub fn is_transient(error: &Error) -> bool {
+    match error {
+        Error::InDoubt { cause, .. } => cause.is_passing(),
+        other => other.is_passing(),
+    }
+}
