@@ -38,6 +38,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [resumed-syncs](resumed-syncs.md): a list reflects what an earlier attempt made safe
 - [crossing-a-partition](crossing-a-partition.md): a phone carries, sealed, the edits that its next edge lacks
 - [removals-beyond-the-bound](removals-beyond-the-bound.md): a phone that cannot carry them still drops what its edge has removed
+- [carrying-the-basis](carrying-the-basis.md): it carries the table rows under its list, so that the edge can judge those that both sides have touched
 
 **The server**
 - [device-messages](device-messages.md): Protocol Buffers, features, and games that outlive their release

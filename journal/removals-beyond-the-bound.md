@@ -2,7 +2,7 @@
 
 **Overturns** two leftovers of [crossing-a-partition](crossing-a-partition.md).
 
-**Its guesses were taken out again:** see [the last section](#only-certain-removals).
+**Its guesses were taken out again:** see [the last section](#only-certain-removals). **The whole fix at its end is now built:** see [carrying-the-basis](carrying-the-basis.md).
 
 ## The problem
 

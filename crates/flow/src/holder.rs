@@ -229,6 +229,18 @@ impl Holder {
         Likeness::new(source, relation, readers)
     }
 
+    /// A holder of only this `state`, as `app` defines `relation`, with the levels that are known here.
+    pub(crate) fn alone(&self, app: &Arc<App>, relation: RelationId, state: &ViewState) -> Self {
+        let mut holder = Self::new(app.clone());
+        for id in app.variables_of(relation) {
+            let levels = self.tallies.get(id).into_iter().flat_map(|it| it.levels_from(&[]));
+            levels.for_each(|(key, level)| holder.raise(id, key, level));
+        }
+        holder.merge(relation, state);
+        holder.step();
+        holder
+    }
+
     /// Raises one key of a tally to at least `level`, as a device does for its own writes.
     pub fn raise(&mut self, tally: RelationId, key: &Key, level: Level) {
         self.tallies.raise(tally, key, level);

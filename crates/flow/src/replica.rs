@@ -115,6 +115,10 @@ impl Replica {
         &self.catalog
     }
 
+    pub(crate) fn tallies(&self) -> &Tallies {
+        &self.derived.tallies
+    }
+
     /// The delta that carries out all of `edits`, each seeing those before it. Only `author` changes.
     pub fn prepare(&self, author: &mut Author, edits: &[Edit]) -> Result<Catalog, EditError> {
         author.write(self.app(), &self.catalog, edits)

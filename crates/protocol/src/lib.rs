@@ -4,6 +4,7 @@
 //! [`download`] comes down. An [`Edge`] counts the updates, and gossips with other edges. Each is
 //! driven by a shell, which supplies the time, the network and the [`Storage`].
 
+mod basis;
 mod batch;
 mod cell;
 mod charter;
@@ -27,6 +28,7 @@ mod updates;
 mod version;
 mod wire;
 
+pub use basis::Overflow;
 pub use batch::{Mark, Update, WriterId};
 pub use cell::Cell;
 pub use charter::{

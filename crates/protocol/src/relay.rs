@@ -5,7 +5,7 @@
 //! has derived the row with both changes. So with each download an edge gives the device,
 //! encrypted, the safe edits that it does not yet know to be on every edge. An edge that lacks some
 //! of what the device has shown asks for those, merges them, and only then answers. New SQL files
-//! go along in the same form, until every edge has them.
+//! go along in the same form, until every edge has them. Beyond the bound, see [`basis`](crate::basis).
 //!
 //! Invariant: a sync is current only at an edge that has every edit which the device has shown.
 //! Cost: in a healthy cluster, the edits of the last few seconds. Otherwise each edit once, up to a bound.
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
-use crate::{download::apply_keystream, wire};
+use crate::{Overflow, download::apply_keystream, wire};
 
 /// The device's part of the relay, in a request. The default takes no part in it.
 #[derive(Clone, Debug, Default)]
@@ -29,6 +29,8 @@ pub struct RelayRequest {
     pub room_bytes: u32,
     /// The edits that the edge has asked for: encrypted edits, one after another.
     pub edits: Bytes,
+    /// A question about the table rows under a view, or nothing. It comes without downloads.
+    pub question: Bytes,
 }
 
 /// The edge's part, in a reply that answers downloads.
@@ -42,6 +44,12 @@ pub struct RelayReply {
     pub edits: Bytes,
     /// There are more than the device had room for.
     pub has_more: bool,
+    /// What is unsettled and was not given, if there is any.
+    pub overflow: Option<Overflow>,
+    /// Whether the edge is of a release that takes questions.
+    pub takes_questions: bool,
+    /// The answer to the request's question, or nothing.
+    pub answer: Bytes,
 }
 
 /// How an edge's edits compare with a device's.
@@ -121,6 +129,11 @@ impl RelayKeys {
         apply_keystream(&cipher_key(key, &tag), 0, &mut ciphertext);
         let edit = EncryptedEdit { dots: dots.clone(), tag, ciphertext: &ciphertext };
         Some(postcard::to_stdvec(&edit).expect("a sealed edit serializes").into())
+    }
+
+    /// Names the key that encrypts, under this `restoration`.
+    pub(crate) fn id(&self, restoration: u64) -> Option<u64> {
+        Some(u64::from_le_bytes(*tag(self.0.first()?, restoration, &[]).first_chunk()?))
     }
 
     /// What was encrypted. It does not vouch for the edit's `dots`.

@@ -30,7 +30,7 @@ pub struct SyncRequest {
     pub check: Option<Box<Check>>,
     /// Whether a download may be answered with the name of a [pack](download::Fetch).
     pub takes_packs: bool,
-    /// The edits that the device takes from edge to edge. It is sent only with downloads.
+    /// The edits that the device takes from edge to edge. Without downloads, only its question is sent.
     pub relay: RelayRequest,
     /// What the uploads were saved under. With it, the edge may [decline](Declined) single writes.
     /// Without, one write that is not allowed fails the request.

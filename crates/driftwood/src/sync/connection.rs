@@ -167,7 +167,8 @@ impl<'a> Connection<'a> {
         let header = |name| response.headers().get(name)?.to_str().ok();
         self.revision.set(header("edges-revision").and_then(|it| it.parse().ok()).unwrap_or(0));
         self.packs_at.replace(header("packs-at").map(|url| url.trim_end_matches('/').into()));
-        let limit = OTHER_BYTES_MAX + request.downloads.len() as u64 * PIECE_BYTES_MAX;
+        let pieces = request.downloads.len() + usize::from(!request.relay.question.is_empty());
+        let limit = OTHER_BYTES_MAX + pieces as u64 * PIECE_BYTES_MAX;
         // A buffer that doubled as it went would leave as much again in holes.
         let mut body =
             Vec::with_capacity(response.body().content_length().unwrap_or(0).min(limit) as usize);

@@ -3,12 +3,12 @@
 //! Invariant: equal sets of rows read alike on every replica: in one order, with one digest.
 //! Cost: counting is constant, probing and seeking are logarithmic, even for a product.
 
-use std::{cmp::Ordering, fmt};
+use std::{cmp::Ordering, collections::BTreeSet, fmt};
 
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{Sorted, product::product, sorted::RowIter};
-use crate::{Row, Value, view::factors::Layout};
+use crate::{Key, Row, Value, view::factors::Layout};
 
 /// The rows of a variable or a view, borrowed from whoever keeps them.
 ///
@@ -57,6 +57,21 @@ impl<'a> Rows<'a> {
     pub fn contains(&self, row: &[Value]) -> bool {
         row.len() == self.layout.width()
             && self.factors.iter().zip(self.parts(row)).all(|(factor, part)| factor.contains(&part))
+    }
+
+    /// The values that the rows have in `columns`. None if the rows are withheld, or if that takes more
+    /// than a million combinations of a product's sides.
+    pub(crate) fn distinct(&self, columns: &[usize]) -> Option<BTreeSet<Key>> {
+        let read = BTreeSet::from_iter(columns.iter().map(|&at| self.layout.places()[at].0));
+        let count = read.iter().fold(1_u64, |all, &it| all.saturating_mul(self.factors[it].len()));
+        // Of a side that has none of the columns, it matters only whether it has a row.
+        let rows = self.combine(move |place, factor| match read.contains(&place) {
+            true => factor.iter(),
+            false => Box::new(factor.iter().take(1)),
+        });
+        let is_one_side = self.factors.iter().any(|factor| factor.len() >= count);
+        let keys = rows.map(|row| Key::new(columns.iter().map(|&at| row[at].clone())));
+        (!self.are_withheld() && (is_one_side || count <= 1 << 20)).then(|| keys.collect())
     }
 
     /// All of them.

@@ -218,7 +218,12 @@ pub(crate) fn is_monotone(app: &App, plan: &Plan) -> bool {
 }
 
 /// Adds to `read` what decides which rows `plan` has, and their `wanted` columns.
-fn note_columns(app: &App, plan: &Plan, wanted: BTreeSet<usize>, read: &mut ColumnsRead) {
+pub(super) fn note_columns(
+    app: &App,
+    plan: &Plan,
+    wanted: BTreeSet<usize>,
+    read: &mut ColumnsRead,
+) {
     if let Plan::Scan(table) = plan {
         read.entry(*table).or_default().extend(&wanted);
     }

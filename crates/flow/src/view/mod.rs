@@ -1,6 +1,7 @@
 //! Views: how they are kept for reading, and how they travel to replicas that lack their inputs.
 
 mod ahead;
+mod basis;
 mod bounds;
 mod contents;
 pub(crate) mod cut;
@@ -15,6 +16,7 @@ pub(crate) mod publication;
 mod shape;
 mod state;
 
+pub use basis::{Excerpt, Judge, Preview, Wanted};
 pub use contents::Content;
 pub use derivation::{Derivation, Support};
 pub use edition::Edition;

@@ -272,7 +272,7 @@ impl Publication {
     }
 }
 
-fn meets(conditions: Option<&[Expr]>, key: &Key) -> bool {
+pub(super) fn meets(conditions: Option<&[Expr]>, key: &Key) -> bool {
     conditions.is_none_or(|any| any.iter().any(|condition| condition.holds(key)))
 }
 

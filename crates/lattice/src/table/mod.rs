@@ -32,6 +32,7 @@
 mod cell;
 mod draft;
 mod encoding;
+mod excerpt;
 mod heading;
 mod incarnation;
 mod merging;

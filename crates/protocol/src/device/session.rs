@@ -3,9 +3,11 @@
 //! Uploads go first, from each stream's safe mark. Downloads ride with the last of them, so that
 //! the views reflect the device's own batch, and name what [earlier attempts](super::unreflected) made safe.
 //! An edge that lacks edits which the device has shown is
-//! first [handed](crate::RelayRequest) those. In a new epoch, [checks](super::losses) follow. A session
-//! holds nothing that matters: drop it at any point, and the next one resumes from the safe marks and
-//! the staged pieces.
+//! first [handed](crate::RelayRequest) those. [Questions](crate::basis) may follow, and in a new epoch
+//! [checks](super::losses) do. A session holds nothing that matters: drop it at any point, and the
+//! next one resumes from the safe marks and the staged pieces.
+
+mod questions;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -57,8 +59,11 @@ pub struct Session {
     short_ledger: Option<LedgerId>,
     /// What the edge's last answer to a download said of the edits that the device has.
     coverage: Coverage,
+    was_asked_for_edits: bool,
     /// How many answers in a row have left more edits to carry.
     edit_pages: u8,
+    /// The relations of which it has had a piece, and which so may have a question.
+    askers: BTreeSet<RelationId>,
     shown_by: ShownBy,
     /// The last reply came from another edge than those before it, which was not told what to reflect.
     must_ask_again: bool,
@@ -244,7 +249,9 @@ impl Device {
             suspended: None,
             short_ledger: None,
             coverage: Coverage::Whole,
+            was_asked_for_edits: false,
             edit_pages: 0,
+            askers: BTreeSet::new(),
             before: None,
             has_unshown: false,
             must_ask_again: false,
@@ -288,7 +295,7 @@ impl Device {
     ) -> Result<Exchange, DeviceError> {
         let Uploads { uploads, extents, saved_under, is_last } =
             self.uploads(disk, &session.deliveries, session.has_small_pieces)?;
-        let is_last = is_last && !session.only_uploads;
+        let is_last = is_last && !session.only_uploads && self.question(session).is_none();
         let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
         let mut downloads =
@@ -336,7 +343,8 @@ impl Device {
         downloads: &[download::Request],
     ) -> RelayRequest {
         if downloads.is_empty() {
-            return RelayRequest::default();
+            let question = self.question(session).map(|(_, it)| it.clone()).unwrap_or_default();
+            return RelayRequest { question, ..Default::default() };
         }
         // What a reset replaces may rest on edits that no edge will ever have.
         let kept = downloads.iter().filter(|it| !self.losses.is_outdated(it.relation));
@@ -348,12 +356,14 @@ impl Device {
         RelayRequest {
             shown,
             carried,
-            offers: session.coverage == Coverage::Whole,
+            // A download that starts again tells fewer edits, and the device may carry all of those.
+            offers: session.coverage == Coverage::Whole || !session.was_asked_for_edits,
             room_bytes: RelayRequest::EDITS_BYTES_MAX as u32,
             edits: match &session.coverage {
                 Coverage::Wants(wanted) => carried::select(disk, wanted),
                 Coverage::Whole | Coverage::Lacking => Default::default(),
             },
+            question: Bytes::new(),
         }
     }
 
@@ -418,7 +428,7 @@ impl Device {
             let progress = device.subscriptions.receive(disk, &request, tail);
             let fetched =
                 Vec::from_iter((progress == Ok(Progress::Done)).then_some(request.relation));
-            session.note_progress(request.relation, progress)?;
+            device.note_progress(disk, session, request.relation, progress)?;
             device.advance_reset(disk, &fetched)?;
             device.is_over(disk, session, &reply)
         })
@@ -484,6 +494,9 @@ impl Device {
             (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
             return Ok(false);
         }
+        if !exchange.request.relay.question.is_empty() {
+            return self.receive_answer(disk, session, exchange, reply);
+        }
         let sent = (&exchange.request, &exchange.extents[..]);
         let received = self.receive_receipts(disk, &mut session.deliveries, sent, reply)?;
         session.has_unshown |= received.has_unshown;
@@ -517,6 +530,11 @@ impl Device {
             }
         }
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
+        if self.question(session).is_some() {
+            // The outcome goes by the last reply, which will not be the one that brought the lists.
+            session.is_edge_behind |= reply.may_be_stale;
+            return Ok(reply.catching_up);
+        }
         if session.deliveries.is_empty() && session.downloads.is_empty() && !reply.catching_up {
             return Ok(!self.plan_checks(disk, session, reply.epoch)?);
         }
@@ -635,10 +653,12 @@ impl Device {
             carried::receive(disk, &reply.relay);
             session.suspended = reply.suspended.or(session.suspended);
             session.coverage = reply.relay.coverage.clone();
+            self.take_offer(disk, session, exchange, &reply.relay);
             session.edit_pages =
                 if reply.relay.has_more { session.edit_pages.saturating_add(1) } else { 0 };
         }
         if let Coverage::Wants(_) = session.coverage {
+            session.was_asked_for_edits = true;
             let is_in_turn = exchange.request.relay.offers || reply.pieces.is_empty();
             return if is_in_turn { Ok(()) } else { Err(DeviceError::WrongReply) };
         }
@@ -654,7 +674,12 @@ impl Device {
                 false => self.subscriptions.receive(disk, request, piece.clone()),
             };
             fetched.extend((progress == Ok(Progress::Done)).then_some(request.relation));
-            session.note_progress(request.relation, progress)?;
+            // An empty piece is a refusal, unless the edge's SQL file is too old to have the relation.
+            let lacks_file = reply.version.as_ref().is_some_and(|it| it.id < self.followed_id());
+            match piece.is_empty() && !lacks_file {
+                true => session.note_progress(request.relation, progress)?,
+                false => self.note_progress(disk, session, request.relation, progress)?,
+            }
         }
         Ok(())
     }

@@ -118,13 +118,23 @@ impl DownloadState {
     /// At the end of a round it calls `lacking` for the names of the values that the device does
     /// not have, and that this download's derivations need, unless one of their dots has died.
     pub fn advance(&mut self, piece: &Piece<'_>, lacking: impl FnOnce() -> Vec<Dot>) -> Next {
-        self.advance_as(Extent::WholeView, piece, lacking)
+        self.advance_as(Extent::WholeView, piece, lacking, true)
     }
 
     /// The same for a piece of a [slice](super::slice). After an edge that is behind, the cursor is
     /// that edge's, so the caller can tell that the download lacks what it has shown.
     pub fn advance_slice(&mut self, piece: &Piece<'_>, lacking: impl FnOnce() -> Vec<Dot>) -> Next {
-        self.advance_as(Extent::Slice, piece, lacking)
+        self.advance_as(Extent::Slice, piece, lacking, true)
+    }
+
+    /// As [`Self::advance`], but unless the download `may_end`, another round takes the place of [`Next::Apply`].
+    pub(super) fn advance_or_hold(
+        &mut self,
+        piece: &Piece<'_>,
+        lacking: impl FnOnce() -> Vec<Dot>,
+        may_end: bool,
+    ) -> Next {
+        self.advance_as(Extent::WholeView, piece, lacking, may_end)
     }
 
     fn advance_as(
@@ -132,6 +142,7 @@ impl DownloadState {
         extent: Extent,
         piece: &Piece<'_>,
         lacking: impl FnOnce() -> Vec<Dot>,
+        may_end: bool,
     ) -> Next {
         let Some(reached) = piece.reached(&self.from) else {
             self.from = abridge(std::mem::take(&mut self.from), Request::TOLD_BYTES_MAX);
@@ -157,7 +168,7 @@ impl DownloadState {
         lacking.dedup();
         // If the pieces' bounds differ, some are old. The download may have been resumed days later.
         let has_current_bounds = round.least.bounds.is_some();
-        self.end_round(extent, round, &lacking, has_current_bounds)
+        self.end_round(extent, round, &lacking, has_current_bounds && may_end)
     }
 
     /// The frontier that this round's requests tell.

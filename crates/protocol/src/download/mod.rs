@@ -34,7 +34,7 @@ pub use publisher::Publisher;
 pub(crate) use request::abridge;
 pub use request::{Cursor, Request};
 pub(crate) use subscriptions::migrate_views;
-pub use subscriptions::{Progress, Subscriptions};
+pub use subscriptions::{Offer, Progress, Subscriptions};
 
 /// A piece that cannot be used. Nothing has changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,6 +4,7 @@
 //! edits of every edge at which the phone was current, as they were then. Its counts are those that
 //! the phone was sent or made, and those of the edge that has just served it.
 
+mod basis;
 mod beyond_the_bound;
 mod known_issues;
 

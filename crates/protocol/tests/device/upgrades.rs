@@ -234,7 +234,7 @@ fn a_new_edition_does_not_bring_back_a_row_from_an_edge_that_lacks_its_removal()
     cluster.cut_off = [0, 1].into();
     cluster.apply(2, only_above(15));
     assert!(!phone.sync(&mut cluster, 2).current);
-    assert_eq!(phone.ids("ads"), [1, 2, 3]);
+    assert_eq!(phone.ids("ads"), [2, 3]);
     cluster.heal();
     assert!(is_whole(phone.sync(&mut cluster, 2)));
     assert_eq!(phone.ids("ads"), [2, 3]);

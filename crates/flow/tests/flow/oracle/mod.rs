@@ -11,6 +11,7 @@ mod history;
 mod holders;
 mod model;
 mod naive;
+mod previews;
 mod reached;
 mod reads;
 mod schema;

@@ -13,6 +13,7 @@ use super::{
     history::{Event, History, REPLICAS},
     holders::Follower,
     model::Operations,
+    previews,
     reached::Reached,
     reads::Checker,
     site::Site,
@@ -25,6 +26,10 @@ const LAW_SAMPLES: usize = 4;
 pub fn play(history: &History, reached: &Reached) -> Result<()> {
     let mut world = World::after(history, reached)?;
     world.check_catalog_laws()?;
+    for &relation in &world.checker.relations {
+        previews::check(&world.sites[0].replica, &world.sites[1].replica, relation, reached)
+            .with_context(|| format!("a preview of {relation:?}"))?;
+    }
     world.heal().context("when healed")?;
 
     let (variables, views) = world.variables_and_views();

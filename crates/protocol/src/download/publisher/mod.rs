@@ -148,6 +148,11 @@ impl Publisher {
         self.replica.catalog()
     }
 
+    /// The tables and levels that it publishes from.
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
     /// The edits of the request's cursor that have not been merged here.
     pub fn lacking(&self, request: &Request) -> DotSet {
         // A digest is of edits that this edge has had, or else the answer only asks for the frontier.

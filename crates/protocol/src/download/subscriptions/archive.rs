@@ -9,7 +9,7 @@ use std::ops::Range;
 use driftwood_flow::{Edition, RelationId};
 use serde::{Deserialize, Serialize};
 
-use super::{slice::Slice, source, withdrawn::Withdrawn};
+use super::{basis::Basis, slice::Slice, source, withdrawn::Withdrawn};
 use crate::{
     OpenError, Storage,
     download::{Cursor, DownloadError, DownloadState, Piece, Request},
@@ -183,6 +183,7 @@ impl Archive {
         OldOverlay::erase(disk, self.relation);
         Withdrawn::erase(disk, self.relation);
         Slice::erase(disk, self.relation);
+        Basis(self.relation).erase(disk);
     }
 
     pub fn relation(&self) -> RelationId {

@@ -1,6 +1,8 @@
 //! The device's side: what it holds, what it asks for, and both on its disk.
 
 mod archive;
+mod basis;
+mod inquiry;
 mod keys_read;
 mod migration;
 mod names;
@@ -18,6 +20,7 @@ use bytes::Bytes;
 use driftwood_flow::{App, Claims, Holder, Key, RelationId};
 use driftwood_lattice::{DotSet, Lattice, Level};
 
+pub use self::inquiry::Offer;
 pub(crate) use self::migration::migrate_views;
 use self::{archive::Archive, keys_read::KeysRead, slice::Levels, subscription::Subscription};
 use super::{DownloadError, Request};
@@ -264,6 +267,34 @@ impl Subscriptions {
     /// If the relation is not subscribed to.
     pub fn request(&self, relation: RelationId) -> Request {
         self.each[&relation].request()
+    }
+
+    /// Says what the edge has offered with the pieces that are about to be received.
+    pub fn set_offer(&mut self, offer: Option<Offer>) {
+        self.each.values_mut().for_each(|it| it.set_offer(offer));
+    }
+
+    /// Call it when a download of `relation` is over, with its last `progress`. It may leave a question.
+    pub fn follow_up(&mut self, disk: &mut dyn Storage, relation: RelationId, progress: Progress) {
+        if let Some(subscription) = self.each.get_mut(&relation) {
+            subscription.follow_up(disk, &self.holder, progress);
+        }
+    }
+
+    /// What to ask about the table rows under `relation`, before anything else is asked about it.
+    pub fn question(&self, relation: RelationId) -> Option<&Bytes> {
+        self.each.get(&relation)?.question()
+    }
+
+    /// Takes an edge's `answer` to that. If a download has waited for it, says where that now stands.
+    pub fn receive_answer(
+        &mut self,
+        disk: &mut dyn Storage,
+        relation: RelationId,
+        answer: &[u8],
+    ) -> Result<Option<Progress>, DownloadError> {
+        let subscription = self.each.get_mut(&relation).ok_or(DownloadError::Stale)?;
+        subscription.receive_answer(disk, &mut self.holder, answer)
     }
 
     /// Takes an edge's answer to `request`. Commit `disk` before showing the result.

@@ -13,6 +13,7 @@
 //! Cost: the removed dots are merged before any new row is built, so old and new rows never meet in
 //! memory.
 
+mod asking;
 mod sliced;
 
 use std::{
@@ -23,9 +24,11 @@ use std::{
 use driftwood_flow::{App, Holder, RelationId, ViewShape, ViewState};
 use driftwood_lattice::{DotProbe, DotSet, Lattice};
 
+use self::asking::Asking;
 use super::{
     Progress,
     archive::Archive,
+    basis::Basis,
     names::Names,
     slice::{Levels, Slice},
     snapshot, source,
@@ -56,6 +59,9 @@ pub(super) struct Subscription {
     /// which must skip none of its own pieces, and lasts only for one sync.
     removals_request: Option<Request>,
     slice: Slice,
+    asking: Asking,
+    /// Whether the disk has a [`Basis`].
+    has_basis: bool,
 }
 
 impl Subscription {
@@ -84,6 +90,8 @@ impl Subscription {
             withdrawn,
             removals_request: None,
             slice: Slice::new(relation),
+            asking: Asking::default(),
+            has_basis: false,
         }
     }
 
@@ -149,6 +157,8 @@ impl Subscription {
             withdrawn,
             removals_request: None,
             slice,
+            asking: Asking::default(),
+            has_basis: Basis(relation).head(disk).is_some(),
         };
         if let Some(overlay) = OldOverlay::load(disk, relation)? {
             subscription.show_old_overlay(disk, holder, &overlay)?;
@@ -221,8 +231,12 @@ impl Subscription {
 
     /// Every edit whose effect the holder has shown.
     pub fn shown_frontier(&self) -> &DotSet {
-        let applied = self.archive.left_at.as_ref().unwrap_or(self.download_state.cursor());
-        self.withdrawn.as_ref().map_or(&applied.frontier, |withdrawn| &withdrawn.shown)
+        self.withdrawn.as_ref().map_or(self.applied_frontier(), |withdrawn| &withdrawn.shown)
+    }
+
+    /// The edits that the held rows were derived from.
+    fn applied_frontier(&self) -> &DotSet {
+        &self.archive.left_at.as_ref().unwrap_or(self.download_state.cursor()).frontier
     }
 
     pub fn untold(&self) -> DotSet {
@@ -240,6 +254,7 @@ impl Subscription {
     }
 
     pub fn begin_sync(&mut self) {
+        self.asking = Asking::default();
         self.removals_request = None;
     }
 
@@ -259,6 +274,7 @@ impl Subscription {
         erased: &mut Levels,
     ) -> Result<Progress, DownloadError> {
         let piece = Piece::decode(request, bytes)?;
+        self.asking.open = None;
         if let Some(edits) = piece.edits_of_other_edition() {
             // An answer to a later round leaves out the removals that are only staged.
             if !self.download_state.cursor().frontier.covers(self.download_state.told()) {
@@ -279,17 +295,34 @@ impl Subscription {
         if request.slice.is_some() {
             return self.receive_slice(disk, holder, &piece, bytes, erased);
         }
+        let may_end = !self.needs_extra_round(&piece, bytes);
+        if may_end && self.awaits_basis(disk, holder, &piece, bytes)? {
+            return Ok(Progress::More);
+        }
+        self.take_piece(disk, holder, request, &piece, bytes, may_end)
+    }
+
+    /// Stages `piece`, which was decoded from `bytes`, or shows the download if that `may_end` with it.
+    fn take_piece(
+        &mut self,
+        disk: &mut dyn Storage,
+        holder: &mut Holder,
+        request: &Request,
+        piece: &Piece<'_>,
+        bytes: &[u8],
+        may_end: bool,
+    ) -> Result<Progress, DownloadError> {
         let shape = ViewShape::of(&self.source, request.relation).expect("it is held");
         let dead = removed_dots_kept(&self.archive, holder);
         let held = Holdings { shape: &shape, names: &self.names, dead };
-        self.staged.add(&piece, held)?;
+        self.staged.add(piece, held)?;
         let lacking = self.staged.lacking(held).inspect_err(|_| self.start_over(disk))?;
 
         let mut download_state = self.download_state.clone();
-        let next = download_state.advance(&piece, || lacking);
+        let next = download_state.advance_or_hold(piece, || lacking, may_end);
         let goes_back = !download_state.cursor().frontier.covers(self.shown_frontier());
         if next == Next::Apply && goes_back && !self.may_go_back {
-            let withdrawn = self.withdraw(disk, holder, &download_state.cursor().frontier, &piece);
+            let withdrawn = self.withdraw(disk, holder, &download_state.cursor().frontier, piece);
             self.start_over(disk);
             return withdrawn.map(|()| Progress::Behind);
         }
@@ -303,7 +336,7 @@ impl Subscription {
                 true
             }
             Next::Apply => {
-                let applied = self.apply(disk, holder, goes_back, &piece, bytes);
+                let applied = self.apply(disk, holder, goes_back, piece, bytes);
                 let is_changed = applied.inspect_err(|_| self.start_over(disk))?;
                 holder.set_awaited(request.relation, false);
                 is_changed
@@ -342,6 +375,7 @@ impl Subscription {
         let lacking = self.shown_frontier().difference(edits);
         let digests = removals.select(holder, app, relation, &lacking, |it| self.names.get(it));
         self.hide(disk, holder, edits, digests);
+        self.asking.dead_there = ends_download.then_some(removals.dead);
         Ok(())
     }
 
@@ -503,6 +537,7 @@ impl Subscription {
 
     pub fn start_over(&mut self, disk: &mut dyn Storage) {
         self.download_state.start_over();
+        self.asking.open = None;
         self.removals_request = None;
         self.unstage(disk);
         self.archive.save(disk, &self.download_state);

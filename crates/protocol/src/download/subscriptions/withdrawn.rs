@@ -3,7 +3,8 @@
 //! The device takes no row from such an edge, as any may be older than its own. It takes the counts, and
 //! *withdraws* each derivation that the edge knows whole and has overtaken, unless it has derived one
 //! [like it](driftwood_flow::Likeness) in its place. The removed dots themselves are not merged: that would
-//! drop every row that was only edited, and show any that a dead one had shadowed.
+//! drop every row that was only edited, and show any that a dead one had shadowed. The other derivations are
+//! judged in a [review](super::inquiry), if the edge is of a release that has those.
 //!
 //! Invariant: the edits of an edge that has withdrawn something count as shown. So the next download to be
 //! applied has them all, and decides for good. If they are lost, the device resets.
@@ -44,7 +45,7 @@ pub(super) type Digest = [u8; 16];
 #[derive(Default)]
 pub(super) struct Removals {
     pub levels: BTreeMap<(RelationId, Key), Level>,
-    dead: DotSet,
+    pub dead: DotSet,
     shadows: BTreeSet<(Dot, Dot)>,
     successors: BTreeSet<Successor>,
     values: HashMap<Dot, Value>,

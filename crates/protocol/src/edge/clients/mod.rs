@@ -4,6 +4,7 @@
 //! time is up, or there is nobody to wait for, the client is told how far its request has come.
 
 mod admission;
+mod basis;
 mod check;
 mod debts;
 mod delivery;
@@ -217,7 +218,7 @@ impl Clients {
             let gives_up = is_late || is_cut_off;
             let response = match open {
                 Open::Settled(response) => Some(response),
-                Open::Sync(sync)
+                Open::Sync(mut sync)
                     if gives_up || sync.is_ready(has_lists, is_starting, state, io.now) =>
                 {
                     if built_bytes >= REPLIES_BYTES_MAX {
@@ -231,6 +232,9 @@ impl Clients {
                         io.note("syncs_perhaps_stale");
                     }
                     sync.charge_for_gaps(&mut self.debts, &state.ledgers, io);
+                    if has_lists {
+                        sync.answer_question(&mut self.debts, state, io);
+                    }
                     let chunks = sync.finish(has_lists, may_be_stale, state, io);
                     built_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
                     Some(Ok(Response::Synced(chunks)))

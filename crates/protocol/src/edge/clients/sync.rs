@@ -9,6 +9,7 @@ use driftwood_wire::{Features, device::Feature};
 
 use super::{
     admission::{Admitted, Rights},
+    basis,
     check::OpenCheck,
     debts::{Account, AccountId, Debts},
     delivery::{Delivery, Reflection},
@@ -37,6 +38,9 @@ pub(super) struct OpenSync {
     features: Features,
     takes_packs: bool,
     relay: RelayRequest,
+    relay_account: AccountId,
+    /// To the relay's question.
+    answer: Bytes,
     pub check: Option<OpenCheck>,
     role: String,
     claims: Claims,
@@ -143,6 +147,8 @@ impl OpenSync {
             features: request.sdk.features,
             takes_packs: request.takes_packs && request.sdk.features.has(Feature::PacksV1),
             relay,
+            relay_account: AccountId::of(caller, Account::Relays),
+            answer: Bytes::new(),
             check,
             role: caller.role.clone(),
             claims: caller.claims.clone(),
@@ -169,9 +175,13 @@ impl OpenSync {
         let (safe, RelayRequest { shown, carried, offers, .. }) = (&state.edits.safe, &self.relay);
         let mut lacking = shown.difference(safe.catalog().seen());
         self.downloads.iter().for_each(|download| _ = lacking.merge(&safe.lacking(download)));
-        let can_hand_over = !lacking.is_empty() && carried.covers(&lacking);
-        let mut wanted = if can_hand_over { lacking.clone() } else { DotSet::new() };
-        if can_hand_over || self.has_later_version(state) {
+        let mut wanted = if carried.covers(&lacking) { lacking.clone() } else { DotSet::new() };
+        // A device has no basis for a download whose edits it carries. So those are wanted, though others lack.
+        if wanted != lacking && self.features.has(Feature::BasisV1) {
+            let each = self.downloads.iter().map(|download| safe.lacking(download));
+            each.filter(|dots| carried.covers(dots)).for_each(|dots| _ = wanted.merge(&dots));
+        }
+        if !wanted.is_empty() || self.has_later_version(state) {
             wanted.merge(&state.edits.unsettled.wanted_files(carried));
         }
         match () {
@@ -212,7 +222,21 @@ impl OpenSync {
         if coverage == Coverage::Whole && !lacks_file {
             settled.merge(&edits.unsettled.settled_files(carried));
         }
-        RelayReply { coverage, settled, edits: given, has_more }
+        let (safe, restoration) = (edits.safe.catalog().seen(), amendments.charter.restoration);
+        let gathers = is_served && *room_bytes > 0 && self.features.has(Feature::BasisV1);
+        let overflow = gathers.then(|| edits.unsettled.overflow(safe, restoration, io)).flatten();
+        let (answer, takes_questions) = (self.answer.clone(), true);
+        RelayReply { coverage, settled, edits: given, has_more, overflow, takes_questions, answer }
+    }
+
+    /// Works out the answer to the device's question, unless its subject owes too much.
+    pub fn answer_question(&mut self, debts: &mut Debts, state: &mut State, io: &mut Io) {
+        if !self.relay.question.is_empty() && excess_ms(debts, self.relay_account, io.now) == 0 {
+            io.note("basis_questions");
+            let price_ms;
+            (self.answer, price_ms) = basis::answer(&self.relay.question, &self.role, state);
+            debts.charge(self.relay_account, price_ms, io);
+        }
     }
 
     /// Only a keeper knows of a gap, so a carrier can charge for it only now.

@@ -100,7 +100,12 @@ impl Files {
         }
     }
 
-    fn dots(&self) -> DotSet {
+    /// Whether some edge may lack the files, and they exceed `bytes_max`.
+    pub fn overflow(&self, bytes_max: usize) -> bool {
+        self.settled != Some(self.name) && self.plain.len() > bytes_max
+    }
+
+    pub fn dots(&self) -> DotSet {
         DotSet::from_iter([Dot { actor: ACTOR, seq: self.name }])
     }
 

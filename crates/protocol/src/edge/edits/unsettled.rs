@@ -14,12 +14,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftwood_flow::Catalog;
-use driftwood_lattice::{DotSet, Lattice};
+use driftwood_flow::{App, Catalog};
+use driftwood_lattice::{Dot, DotSet, Lattice};
 
 use super::files::{Files, RelayedFiles};
 use crate::{
-    EdgeId, OpenError, RelayKeys, Storage,
+    EdgeId, OpenError, Overflow, RelayKeys, Storage,
     edge::{Io, amendments::Amendments, links::Neighbours},
     relay::EncryptedEdit,
     storage::Space,
@@ -36,6 +36,8 @@ const STEP_BYTES: usize = 64;
 pub(in crate::edge) struct Unsettled {
     /// The newest that fit, in the order in which they became safe here.
     edits: VecDeque<Recent>,
+    /// Their dots.
+    kept: DotSet,
     bytes: usize,
     bytes_max: usize,
     keys: RelayKeys,
@@ -48,6 +50,10 @@ pub(in crate::edge) struct Unsettled {
     /// Its links, if the cluster has been calm for as long as an edit takes to settle.
     calm_links: Option<Vec<EdgeId>>,
     files: Files,
+    /// All the other edges, as of the last round.
+    everyone: Option<Vec<EdgeId>>,
+    /// The last SQL file that a device brought for a preview. While it is here, it is not compiled again.
+    pub last_previewed: Option<Arc<App>>,
 }
 
 struct Recent {
@@ -95,9 +101,11 @@ impl Unsettled {
         let encrypted_bytes =
             EncryptedEdit::overhead_bytes(&dots) + padded(&rests_on, &bytes).len();
         self.bytes += encrypted_bytes;
+        self.kept.merge(&dots);
         self.edits.push_back(Recent { dots, rests_on, bytes, encrypted_bytes, encrypted: None });
         while let Some(oldest) = self.edits.pop_front_if(|_| self.bytes > self.bytes_max) {
             self.bytes -= oldest.encrypted_bytes;
+            self.kept = self.kept.difference(&oldest.dots);
         }
     }
 
@@ -160,6 +168,46 @@ impl Unsettled {
         (all.into(), false)
     }
 
+    pub fn is_settled(&self, dot: Dot) -> bool {
+        self.settled.contains(dot)
+    }
+
+    /// Whether some edge may lack the SQL files, and they are too large to carry.
+    pub fn is_file_too_large(&self) -> bool {
+        self.files.overflow(self.bytes_max)
+    }
+
+    /// Those of the `safe` edits, and the files, that some edge may lack and [`Self::encrypt`] does not give.
+    pub fn overflow(&self, safe: &DotSet, restoration: u64, io: &Io) -> Option<Overflow> {
+        let mut dots = safe.difference(&self.settled).difference(&self.kept);
+        // A small cluster need not wait for calm rounds to know that an import has arrived everywhere.
+        let has_them = |edge: &EdgeId| io.links.confirmations.has_edits(*edge, &dots);
+        if !dots.is_empty() && self.everyone.as_ref().is_some_and(|all| all.iter().all(has_them)) {
+            dots = DotSet::new();
+        }
+        if self.is_file_too_large() {
+            dots.merge(&self.files.dots());
+        }
+        (!dots.is_empty()).then_some(())?;
+        Some(Overflow { dots, key_id: self.keys.id(restoration)? })
+    }
+
+    /// Encrypts something else that a device carries as it does edits.
+    pub fn encrypt_padded(
+        &self,
+        dots: &DotSet,
+        mut plain: Vec<u8>,
+        restoration: u64,
+    ) -> Option<Bytes> {
+        plain.resize(plain.len().next_multiple_of(STEP_BYTES), 0);
+        self.keys.encrypt(restoration, dots, &plain)
+    }
+
+    /// What an edge has encrypted, with its padding.
+    pub fn open_any(&self, encrypted: &EncryptedEdit, restoration: u64) -> Option<Vec<u8>> {
+        self.keys.open(restoration, encrypted)
+    }
+
     /// The encodings of those that are not among `seen`, oldest first.
     pub fn beyond(&self, seen: &DotSet) -> Vec<Bytes> {
         let unseen = self.edits.iter().filter(|edit| !seen.covers(&edit.dots));
@@ -169,7 +217,7 @@ impl Unsettled {
     /// The edits that `edit` rests on, and its encoding. `None` unless an edge has encrypted it,
     /// under a key that is still good, and since the cluster was last restored.
     pub fn decrypt(&self, edit: &EncryptedEdit, restoration: u64) -> Option<(DotSet, Vec<u8>)> {
-        stored::decode_padded(&self.keys.open(restoration, edit)?).ok()
+        stored::decode_padded(&self.open_any(edit, restoration)?).ok()
     }
 
     pub fn calm(&self) -> u8 {
@@ -203,6 +251,8 @@ impl Unsettled {
         // An edge that is away may be alive beyond a split, and devices may go there.
         let away = neighbours.departed.iter().filter(|&&it| amendments.charter.layout.is_away(it));
         let links = neighbours.members.iter().chain(&neighbours.guests).chain(away);
+        let others = neighbours.members.iter().chain(&neighbours.outsiders).chain(&neighbours.away);
+        self.everyone = Some(others.copied().collect());
         self.calm = links.clone().map(calm_at).fold(self.calm.saturating_add(1), u8::min);
 
         // At each hop an edit may take all the patience, and word of trouble a round to come back.

@@ -4,12 +4,12 @@
 
 use bytes::Bytes;
 use driftwood_flow::RelationId;
-use driftwood_wire::{Limits, common, device as proto};
+use driftwood_wire::{Features, Limits, common, device as proto};
 
 use super::check_required;
 use crate::{
-    Coverage, Declined, Epoch, Home, InDoubt, LedgerId, PROTOCOL_VERSION, Receipt, RelayReply,
-    SqlFile, Standing, SyncReply, Verdict, sdk,
+    Coverage, Declined, Epoch, Home, InDoubt, LedgerId, Overflow, PROTOCOL_VERSION, Receipt,
+    RelayReply, SqlFile, Standing, SyncReply, Verdict, sdk,
     wire::{self, Wire, WireError, or_default, required, unless_default},
 };
 
@@ -106,7 +106,11 @@ impl SyncReply {
             epoch: Epoch(proto.epoch),
             verdict,
             catching_up: proto.catching_up,
-            relay: RelayReply { edits: bulk, ..Wire::from_wire(proto.relay.unwrap_or_default())? },
+            relay: RelayReply {
+                edits: bulk,
+                takes_questions: Features(proto.features).has(proto::Feature::BasisV1),
+                ..Wire::from_wire(proto.relay.unwrap_or_default())?
+            },
             suspended: proto.suspended.map(RelationId),
             lacks_own_updates: !proto.reflects_own_updates,
             run: proto.run,
@@ -149,6 +153,9 @@ impl Wire for RelayReply {
             settled: unless_default(&self.settled),
             edits_bytes: self.edits.len() as u64,
             has_more: self.has_more,
+            overflow: self.overflow.as_ref().map(|it| it.dots.to_wire()),
+            key_id: self.overflow.as_ref().map_or(0, |it| it.key_id),
+            answer: self.answer.clone(),
         }
     }
 
@@ -159,7 +166,10 @@ impl Wire for RelayReply {
             proto::Coverage::Lacking | proto::Coverage::Unspecified => Coverage::Lacking,
         };
         let settled = or_default(proto.settled)?;
-        Ok(Self { coverage, settled, edits: Bytes::new(), has_more: proto.has_more })
+        let overflow = Option::from_wire(proto.overflow)?;
+        let overflow = overflow.map(|dots| Overflow { dots, key_id: proto.key_id });
+        let (has_more, answer) = (proto.has_more, proto.answer);
+        Ok(Self { coverage, settled, has_more, overflow, answer, ..Self::default() })
     }
 }
 

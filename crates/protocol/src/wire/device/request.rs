@@ -62,7 +62,8 @@ impl Wire for SyncRequest {
             takes_packs: self.takes_packs,
             saved_under: (self.saved_under.as_ref())
                 .map(|it| proto::SavedUnder { token: it.token.clone(), file: it.file }),
-            relay: (!self.downloads.is_empty()).then(|| self.relay.to_wire()),
+            relay: (!self.downloads.is_empty() || !self.relay.question.is_empty())
+                .then(|| self.relay.to_wire()),
         }
     }
 
@@ -70,10 +71,14 @@ impl Wire for SyncRequest {
         check_required(proto.required_features)?;
         let proto::SdkVersion { major, minor, patch } = proto.sdk_version.unwrap_or_default();
         let (version, features) = (SdkVersion { major, minor, patch }, Features(proto.features));
+        let relay = proto.relay.map(|relay| match proto.downloads.is_empty() {
+            true => proto::RelayRequest { question: relay.question, ..Default::default() },
+            false => relay,
+        });
         Ok(Self {
             sdk: Sdk { version, features },
             version: or_default(proto.version)?,
-            relay: or_default(proto.relay.filter(|_| !proto.downloads.is_empty()))?,
+            relay: or_default(relay)?,
             uploads: Wire::from_wire(proto.uploads)?,
             downloads: Wire::from_wire(proto.downloads)?,
             unreflected: Wire::from_wire(proto.unreflected)?,
@@ -174,6 +179,7 @@ impl Wire for RelayRequest {
             offers: self.offers,
             room_bytes: self.room_bytes,
             edits: self.edits.clone(),
+            question: self.question.clone(),
         }
     }
 
@@ -184,6 +190,7 @@ impl Wire for RelayRequest {
             offers: proto.offers,
             room_bytes: proto.room_bytes,
             edits: proto.edits,
+            question: proto.question,
         })
     }
 }

@@ -44,7 +44,7 @@ pub(super) fn apart_and_healed(
     (apart, visitor.listed())
 }
 
-fn owner(id: i64, active: bool) -> Edit {
+pub(super) fn owner(id: i64, active: bool) -> Edit {
     insert("owners", [id.into(), active.into(), 0.into()])
 }
 
@@ -70,9 +70,9 @@ fn a_phone_takes_no_new_row_and_is_not_current_until_the_sides_meet() {
     assert_eq!((closed.1, open.1), (vec![0], vec![0, 2]));
 }
 
-/// The cause of a known issue: the phone is not told the owner of item 2, and its edge has never heard of that item.
+/// The view does not have the owner of item 2, and its edge has never heard of that item.
 #[test]
-fn a_phone_is_not_told_enough_to_see_that_an_insert_beats_one_which_it_does_not_carry() {
+fn a_phone_sees_that_an_insert_beats_one_which_it_does_not_carry() {
     // Which insert wins depends on the actors, so each side is the phone's first in turn.
     let lists = [(0, 2), (2, 0)].map(|(first, second)| {
         let [rival, other] = [1, 2].map(|id: i64| {
@@ -82,14 +82,13 @@ fn a_phone_is_not_told_enough_to_see_that_an_insert_beats_one_which_it_does_not_
             scene.write(first, Write::Table(item(2, id, 9)));
             scene.write(second, Write::Table(owner(1, false)));
             assert!(visitor.sync(&mut scene, first) && !visitor.sync(&mut scene, second));
-            let tables = scene.cluster.edge(second).replica().catalog().clone();
-            let known = (visitor.phone.disk.clone(), tables);
+            let apart = visitor.listed();
             scene.heal();
             assert!(visitor.sync(&mut scene, second));
-            (known, visitor.listed())
+            assert_eq!(apart, visitor.listed());
+            apart
         });
-        assert!(rival.0 == other.0, "the phone or its edge can tell the two histories apart");
-        (rival.1, other.1)
+        (rival, other)
     });
     assert!(lists.contains(&(vec![0, 1], vec![0, 1, 2])), "{lists:?}");
 }
@@ -209,6 +208,8 @@ fn they_all_reach_it_though_they_fill_many_pieces_and_a_sync_has_broken_off() {
         let (mut scene, mut visitor) = without_the_file(60);
         visitor.phone.device.set_piece_bytes(&mut visitor.phone.disk, id("gated"), piece_bytes);
         scene.written.resize(60, 0);
+        // Only the pieces may bring the counts, so the edge must not be able to read the basis.
+        scene.cluster.edge_mut(2).set_relay_keys(&RelayKeys::new(["another secret"]));
         let break_off = |scene: &mut Scene, visitor: &mut Visitor| {
             let mut session = visitor.phone.device.begin_sync();
             (0..requests).for_each(|_| visitor.phone.exchange(&mut scene.cluster, 2, &mut session));
@@ -303,10 +304,13 @@ impl Visitor {
             assert!(is_old || name == "totals", "{name} has a new row\n{story}");
 
             let (listed, at_edge) = (keys(rows), keys(read(&edge)));
-            let dead = DotSet::join_all(["items", "owners"].map(|it| edits.table(id(it)).dead()));
-            let is_alive = |it: &Derivation| !it.support.iter().any(|dot| dead.contains(dot));
-            let is_known =
-                |it: &Derivation| it.support.iter().all(|dot| edits.seen().contains(dot));
+            let both = self.applied[place].clone().joined(edits);
+            let mut merge = self.replica_of(&both);
+            let merged = merge.publish(id(name));
+            let is_untouched = |it: &Derivation| {
+                !it.support.iter().any(|dot| merged.dead().contains(dot))
+                    && !is_shadowed(it, &merged)
+            };
             let keys_of = |state: &ViewState, keep: &dyn Fn(&Derivation) -> bool| {
                 keys(derivations(state).into_iter().filter(keep).map(|it| it.row))
             };
@@ -330,8 +334,9 @@ impl Visitor {
             }
             holder.step();
             let published = edge.publish(id(name));
-            // An edge sends counts only as its own rows and caps need them, which is a known issue.
-            let sent = BTreeSet::from_iter(derivations(&published).into_iter().map(|it| it.row));
+            // No count is sent for a cap that neither the edge nor the merge has.
+            let sent = &derivations(&published) | &derivations(&merged);
+            let sent = BTreeSet::from_iter(sent.into_iter().map(|it| it.row));
             let unsent = keys_of(after, &|it| !sent.contains(&it.row));
             let compared = |holder: &Holder| {
                 let is_compared = |row: &Row| !unsent.contains(&row[0].as_int().unwrap());
@@ -340,12 +345,38 @@ impl Visitor {
             let shown = compared(self.phone.device.holder());
             assert_eq!(shown, compared(&holder), "{name} lacks a count\n{story}");
 
-            // It keeps each derivation that no edit of the edge has touched, or that the edge knows only in part.
+            // It keeps each derivation that stands in the merge.
             for gone in derivations(&before[place]).difference(&derivations(after)) {
-                let is_touched = !is_alive(gone) || is_shadowed(gone, &published);
-                assert!(is_touched, "{name} loses {gone:?}, which nobody has touched\n{story}");
-                assert!(is_known(gone), "{name} loses {gone:?} on a guess\n{story}");
+                assert!(
+                    !is_untouched(gone),
+                    "{name} loses {gone:?}, which no write has beaten\n{story}"
+                );
             }
+            // It lists only what the merge does, under the counts of both. But see stop 7: the edge may have
+            // joined a row with one that is under no row of the list, and that the phone's side has changed.
+            let mut counted = self.replica_of(&both);
+            for key in (0..ITEMS).map(Key::from) {
+                counted.raise(id("hits"), &key, counts.level(id("hits"), &key));
+            }
+            counted.step();
+            let rows_under = |edits: &Catalog, it: &Derivation| {
+                let tables = ["items", "owners"].into_iter();
+                let places =
+                    tables.flat_map(|table| it.support.iter().map(move |dot| (table, dot)));
+                let key = |(table, dot)| {
+                    Some((table, edits.table(id(table)).incarnation(dot)?.row()[0].clone()))
+                };
+                BTreeSet::from_iter(places.filter_map(key))
+            };
+            let own = &self.applied[place];
+            let rejoined = keys_of(&published, &|it| {
+                let held = derivations(after).into_iter().filter(|held| held.row[0] == it.row[0]);
+                let under = BTreeSet::from_iter(held.flat_map(|held| rows_under(own, &held)));
+                let is_news = it.support.iter().any(|dot| !own.seen().contains(dot));
+                is_news && !is_untouched(it) && !rows_under(edits, it).is_subset(&under)
+            });
+            let allowed = &keys(read(&counted)) | &rejoined;
+            assert!(listed.is_subset(&allowed), "{name} has {listed:?}, not {allowed:?}\n{story}");
             if name == "totals" {
                 assert!(listed.is_subset(&keys(old)), "{name} has a new group\n{story}");
                 continue;
@@ -359,13 +390,11 @@ impl Visitor {
             let stale = DotSet::from_iter(stale.map(|&(loser, _)| loser));
             let hidden =
                 keys_of(&published, &|it| it.support.iter().any(|dot| stale.contains(dot)));
-            // That it keeps a row which the edge knows only in part is a known issue.
-            let kept = keys_of(after, &|it| is_alive(it) || !is_known(it));
+            let kept = &keys_of(after, &is_untouched) | &keys(read(&merge));
             let excused = &(&at_edge | &hidden) | &kept;
             assert!(listed.is_subset(&excused), "{name} keeps a removed row\n{story}");
 
             // A table's row also goes if it has changed in a column that a computed view tests.
-            let merge = self.replica_of(&self.applied[place].clone().joined(edits));
             let was_held = keys_of(&before[place], &|it| !is_shadowed(it, &before[place]));
             // An old derivation that the phone's side has removed says nothing of the phone's own.
             let is_news = |it: &Derivation| {
@@ -377,5 +406,24 @@ impl Visitor {
             let is_keyed_view = !["items", "owners", "either"].contains(&name);
             assert!(!is_keyed_view || everywhere.is_subset(&listed), "{name} loses a row\n{story}");
         }
+    }
+}
+
+#[test]
+fn deletes_and_caps_still_come_from_an_edge_that_takes_no_questions() {
+    let cap = Write::Tally(id("hits"), 1.into(), TallyOp::Add(9));
+    let cases =
+        [(carrying_nothing(), Write::Table(delete("items", 1))), (without_the_file(2), cap)];
+    for ((mut scene, mut visitor), removal) in cases {
+        scene.write(2, removal);
+        scene.cluster.run(2_000);
+        let phone = &mut visitor.phone;
+        let mut session = phone.device.begin_sync();
+        while session.outcome().is_none() {
+            let (exchange, mut reply) = phone.send(&mut scene.cluster, 2, &session);
+            reply.relay.takes_questions = false;
+            phone.device.receive(0, &mut phone.disk, &mut session, &exchange, &reply).unwrap();
+        }
+        assert_eq!(visitor.listed(), [0]);
     }
 }

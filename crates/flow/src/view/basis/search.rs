@@ -1,0 +1,270 @@
+//! Deriving only the wanted rows of a carrier: each operator hands its inputs the keys that it needs of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftwood_lattice::{
+    Dot, DotSet, Lattice,
+    table::{Incarnation, Table},
+};
+
+use super::{Excerpt, Preview, Selection, Wanted, deciding_columns, excerpt::ids, pick};
+use crate::{
+    App, Derivation, Expr, Key, Plan, RelationId, Replica, Row, Value, ViewState,
+    graph::{Batch, Sign, Tuple},
+    inputs::tallies::Tallies,
+    view::{
+        bounds::{Bounds, Outbox, send},
+        cut::{ColumnsRead, Cut},
+        publication::meets,
+    },
+};
+
+/// What it costs to look at a row or a key, in the bytes by which a derivation is weighed.
+const VISIT_BYTES: u64 = 32;
+
+struct Search<'a> {
+    replica: &'a Replica,
+    app: &'a App,
+    /// For each table, the keys that the excerpts have, as a merge would leave them.
+    merged: &'a BTreeMap<RelationId, Table<Row>>,
+    read: ColumnsRead,
+    deciding: ColumnsRead,
+    shadows: BTreeSet<(Dot, Dot)>,
+    budget_bytes: &'a mut u64,
+}
+
+impl Replica {
+    /// The `wanted` rows of `relation`, as `app` defines it, if `excerpts` were merged here. `app` may be
+    /// of another SQL file than the replica's. Tallies that are sent whole are left out, unless `with_tallies`.
+    ///
+    /// All that it looks at or builds is taken from `budget_bytes`. It gives `None` if that runs out, or if
+    /// the relation has no such carriers or columns.
+    pub fn preview(
+        &self,
+        app: &App,
+        relation: RelationId,
+        excerpts: &[Excerpt],
+        wanted: &[Wanted],
+        with_tallies: bool,
+        budget_bytes: &mut u64,
+    ) -> Option<Preview> {
+        let (cut, deciding) = (Cut::of(app, relation), deciding_columns(app, relation));
+        let mut merged = BTreeMap::<_, Table<Row>>::new();
+        for Excerpt { table, rows, .. } in excerpts {
+            if deciding.contains_key(table) {
+                (rows.key_len() == Some(app[*table].key_len)).then_some(())?;
+                merged
+                    .entry(*table)
+                    .or_default()
+                    .merge(&self.catalog().table(*table).preview(rows));
+            }
+        }
+        let excerpted = DotSet::join_all(&Vec::from_iter(excerpts.iter().map(Excerpt::dots)));
+        let blanks = DotSet::join_all(excerpts.iter().map(|it| &it.blanks));
+        let (mut rivals, mut unreadable) = (Vec::new(), Vec::new());
+        for (id, table) in &merged {
+            let columns = ids(&app[*id], &deciding[id]);
+            for (presence, row) in table.incarnations() {
+                rivals.push(presence);
+                if columns.iter().any(|&it| blanks.contains(row.dot_of(presence, it))) {
+                    unreadable.push(presence);
+                }
+            }
+        }
+
+        let (read, shadows) = (cut.columns_read(app), BTreeSet::new());
+        let mut search =
+            Search { replica: self, app, merged: &merged, read, deciding, shadows, budget_bytes };
+        let mut carriers = vec![BTreeSet::new(); cut.carriers.len()];
+        for Wanted { carrier, rows } in wanted {
+            let plan = cut.carriers.get(*carrier).filter(|it| rows.fits(it.width(app)))?;
+            carriers[*carrier].extend(search.derive(plan, rows)?);
+        }
+        let bounds = search.bounds(cut, &carriers, with_tallies)?;
+        let dead = DotSet::join_all(merged.values().map(Table::dead));
+        Some(Preview {
+            state: ViewState::from_parts(carriers, dead, search.shadows, bounds),
+            seen: self.catalog().seen().clone(),
+            excerpted,
+            unreadable: DotSet::from_iter(unreadable),
+            rivals: DotSet::from_iter(rivals),
+        })
+    }
+}
+
+impl Selection {
+    fn fits(&self, width: usize) -> bool {
+        self.columns.len() <= width
+            && self.columns.iter().all(|&column| column < width)
+            && self.keys.iter().all(|key| key.len() == self.columns.len())
+    }
+}
+
+impl Search<'_> {
+    fn spend(&mut self, bytes: u64) -> Option<()> {
+        *self.budget_bytes = self.budget_bytes.saturating_sub(bytes);
+        (*self.budget_bytes > 0).then_some(())
+    }
+
+    fn build(&mut self, derivation: Derivation) -> Option<Derivation> {
+        self.spend(derivation.weight_bytes()).map(|()| derivation)
+    }
+
+    fn derive(&mut self, plan: &Plan, wanted: &Selection) -> Option<Vec<Derivation>> {
+        self.spend(VISIT_BYTES * (1 + wanted.keys.len() * wanted.columns.len()) as u64)?;
+        let mut found = match plan {
+            _ if wanted.keys.is_empty() => Vec::new(),
+            Plan::Scan(table) => self.scan(*table, wanted)?,
+            Plan::Map { input, columns } => {
+                let rows = self.derive(input, &wanted.passed_down(|at| columns[at].as_column()))?;
+                let map = |it: Derivation| self.build(it.derive(Expr::eval_row(columns, &it.row)));
+                rows.into_iter().map(map).collect::<Option<_>>()?
+            }
+            Plan::Filter { input, condition } => {
+                let rows = self.derive(input, wanted)?;
+                rows.into_iter().filter(|it| condition.holds(&it.row)).collect()
+            }
+            Plan::Product { left, right } => self.join([left, right], &[], None, wanted)?,
+            Plan::Join { left, right, on, condition } => {
+                self.join([left, right], on, condition.as_ref(), wanted)?
+            }
+            Plan::Union { left, right } => {
+                [self.derive(left, wanted)?, self.derive(right, wanted)?].concat()
+            }
+            Plan::Intersect { left, right } => {
+                let sides = [self.derive(left, wanted)?, self.derive(right, wanted)?];
+                let whole = |_, row: &Row| Some(Key::new(row.iter().cloned()));
+                self.pair(&sides, whole, |left, _| Some(left.clone()))?
+            }
+            Plan::Fold { .. } | Plan::Lookup { .. } => unreachable!("no carrier has one"),
+        };
+        // A key that is computed, or spans both sides of a join, could not be passed down whole.
+        found.retain(|it| wanted.has(&it.row));
+        Some(found)
+    }
+
+    fn scan(&mut self, id: RelationId, wanted: &Selection) -> Option<Vec<Derivation>> {
+        let (relation, merged) = (&self.app[id], self.merged.get(&id));
+        let (read, deciding) = (ids(relation, &self.read[&id]), self.deciding[&id].clone());
+        let place = |column| wanted.columns.iter().position(|&it| it == column);
+        let places = Vec::from_iter((0..relation.key_len).map_while(place));
+        let prefixes = BTreeSet::from_iter(wanted.keys.iter().map(|key| pick(key, &places)));
+        let mut found = Vec::new();
+        // The merged rows take the place of the replica's own under their keys.
+        let own = (self.replica.catalog().table(id), merged);
+        for (table, replaced_by) in merged.map(|it| (it, None)).into_iter().chain([own]) {
+            for (presence, stored) in prefixes.iter().flat_map(|it| with_prefix(table, it)) {
+                self.spend(VISIT_BYTES)?;
+                let row = relation.row_of(stored);
+                let is_replaced = replaced_by.is_some_and(|it| it.incarnation(presence).is_some());
+                if is_replaced || !wanted.has(&row) {
+                    continue;
+                }
+                let rivals = table.rivals(presence, stored.row()).map(|(rival, _)| rival);
+                let winners = rivals.filter(|&rival| relation.picks_one() && rival > presence);
+                self.shadows.extend(winners.map(|winner| (presence, winner)));
+                let value = |at| if deciding.contains(&at) { row[at].clone() } else { Value::Null };
+                let cells = read.iter().map(|&column| stored.dot_of(presence, column));
+                let support = cells.chain([presence]).collect();
+                let row = Row::new((0..row.len()).map(value));
+                found.push(self.build(Derivation { row, support })?);
+            }
+        }
+        Some(found)
+    }
+
+    /// Starts on a side of which something is wanted, and looks up its rows' partners.
+    fn join(
+        &mut self,
+        plans: [&Plan; 2],
+        on: &[(Expr, Expr)],
+        condition: Option<&Expr>,
+        wanted: &Selection,
+    ) -> Option<Vec<Derivation>> {
+        let width = plans[0].width(self.app);
+        let mut of_sides = [
+            wanted.passed_down(|at| (at < width).then_some(at)),
+            wanted.passed_down(|at| at.checked_sub(width)),
+        ];
+        let keys = <[Vec<Expr>; 2]>::from(on.iter().cloned().unzip());
+        let (first, second) = if of_sides[0].columns.is_empty() { (1, 0) } else { (0, 1) };
+        let mut sides = [Vec::new(), Vec::new()];
+        sides[first] = self.derive(plans[first], &of_sides[first])?;
+        if of_sides[second].columns.is_empty() {
+            let found = sides[first].iter().map(|it| Expr::eval_key(&keys[first], &it.row));
+            let partners = Selection { columns: (0..on.len()).collect(), keys: found.collect() };
+            of_sides[second] = partners.passed_down(|at| keys[second][at].as_column());
+        }
+        sides[second] = self.derive(plans[second], &of_sides[second])?;
+        let key = |side: usize, row: &Row| {
+            Some(Expr::eval_key(&keys[side], row)).filter(|key| !key.contains(&Value::Null))
+        };
+        let is_kept = |row: &Row| wanted.has(row) && condition.is_none_or(|it| it.holds(row));
+        self.pair(&sides, key, |left, right| Some(Row::concat(left, right)).filter(is_kept))
+    }
+
+    /// What `combine` makes of each left and right row that have the same `key`.
+    fn pair(
+        &mut self,
+        [left, right]: &[Vec<Derivation>; 2],
+        key: impl Fn(usize, &Row) -> Option<Key>,
+        combine: impl Fn(&Row, &Row) -> Option<Row>,
+    ) -> Option<Vec<Derivation>> {
+        let mut index = BTreeMap::<_, Vec<_>>::new();
+        for (key, right) in right.iter().filter_map(|it| Some((key(1, &it.row)?, it))) {
+            index.entry(key).or_default().push(right);
+        }
+        let mut pairs = Vec::new();
+        for left in left {
+            for right in key(0, &left.row).and_then(|key| index.get(&key)).into_iter().flatten() {
+                self.spend(left.weight_bytes() + right.weight_bytes())?;
+                pairs.extend(combine(&left.row, &right.row).map(|it| left.derive_with(right, it)));
+            }
+        }
+        Some(pairs)
+    }
+
+    /// The levels that a publication would send with these `carriers`, and no finer ones.
+    fn bounds(
+        &mut self,
+        cut: Cut,
+        carriers: &[BTreeSet<Derivation>],
+        with_tallies: bool,
+    ) -> Option<Outbox> {
+        let mut outbox = Outbox::new();
+        for &id in cut.whole_tallies.keys().filter(|_| with_tallies) {
+            let (conditions, tally) = (cut.conditions_on(id), self.replica.tallies().get(id));
+            for (key, level) in tally.into_iter().flat_map(|it| it.levels_from(&[])) {
+                self.spend(VISIT_BYTES)?;
+                if meets(conditions.as_deref(), key) {
+                    send(&mut outbox, id, key, level);
+                }
+            }
+        }
+        for lookup in cut.lookups {
+            // Bounds set alarms, so they are given a copy of the levels.
+            let (mut levels, mut added) = (Tallies::new(self.app), Batch::default());
+            for derivation in &carriers[lookup.carrier] {
+                let key = Expr::eval_key(&lookup.key, &derivation.row);
+                levels.raise(lookup.tally, &key, self.replica.level(lookup.tally, &key));
+                added.push(derivation.clone(), Sign::Added);
+            }
+            Bounds::new(lookup, &mut levels).derivations_changed(&added, &mut levels, &mut outbox);
+        }
+        Some(outbox)
+    }
+}
+
+/// The incarnations whose keys start with `prefix`.
+fn with_prefix<'a>(
+    table: &'a Table<Row>,
+    prefix: &'a Key,
+) -> Box<dyn Iterator<Item = (Dot, &'a Incarnation<Row>)> + 'a> {
+    if prefix.is_empty() {
+        return Box::new(table.incarnations());
+    }
+    let keys = table.starting_at(prefix.clone()).map(|(key, _)| key);
+    let mut last = None;
+    let keys = keys.take_while(|key| key.starts_with(prefix));
+    Box::new(keys.filter(move |&key| last.replace(key) != Some(key)).flat_map(|key| table.get(key)))
+}
