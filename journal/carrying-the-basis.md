@@ -54,7 +54,7 @@ Each is in [the known issues](../docs/known-issues.md). In each a row stays, and
 
 | Fault | What a fix needs |
 |---|---|
-| A sliced view has no basis | Previews that bind the caller's claims, and excerpts of membership rows. As they are, a preview would show other slices. |
+| A row of [a slice](slices.md#beyond-256-kb) has four or more memberships, or the claims have changed | The dots of every membership, or an edge that judges by the earlier token. |
 | A later file tests a long value that was left out | To carry payloads twice, or to have the phone send its own copy, checked against a hash in the excerpt. |
 | A later file leaves out a row whose key no single derivation has | A phone that can hide a row of the view, and not only a derivation. |
 | A preview exceeds its budget | Questions that resume in the middle of a table. |

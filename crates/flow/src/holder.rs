@@ -231,7 +231,7 @@ impl Holder {
 
     /// A holder of only this `state`, as `app` defines `relation`, with the levels that are known here.
     pub(crate) fn alone(&self, app: &Arc<App>, relation: RelationId, state: &ViewState) -> Self {
-        let mut holder = Self::new(app.clone());
+        let mut holder = Self { claims: self.claims.clone(), ..Self::new(app.clone()) };
         for id in app.variables_of(relation) {
             let levels = self.tallies.get(id).into_iter().flat_map(|it| it.levels_from(&[]));
             levels.for_each(|(key, level)| holder.raise(id, key, level));

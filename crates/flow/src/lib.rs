@@ -45,5 +45,5 @@ pub use value::{
 pub use view::{
     Content, Derivation, Edition, Likeness, Support, ViewShape, ViewState, ViewStateError,
 };
-pub use view::{Excerpt, Judge, Preview, Wanted};
+pub use view::{Excerpt, Judge, Memberships, Preview, Previewed, Wanted};
 pub use why::{Reason, Trail, Why};

@@ -16,7 +16,7 @@ pub(crate) mod publication;
 mod shape;
 mod state;
 
-pub use basis::{Excerpt, Judge, Preview, Wanted};
+pub use basis::{Excerpt, Judge, Memberships, Preview, Previewed, Wanted};
 pub use contents::Content;
 pub use derivation::{Derivation, Support};
 pub use edition::Edition;

@@ -7,8 +7,8 @@ use std::{
 };
 
 use driftwood_flow::{
-    App, Author, Born, Claims, Edit, Holder, Key, RelationId, Replica, Row, SliceDelta, SliceWatch,
-    Value, ViewState,
+    App, Author, Born, Claims, Derivation, Edit, Holder, Judge, Key, Previewed, RelationId,
+    Replica, Row, SliceDelta, SliceWatch, Value, ViewState,
 };
 use driftwood_lattice::{DotSet, Lattice, Level};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -74,6 +74,7 @@ fn check_application(seed: u64) -> Vec<usize> {
                 };
                 assert_eq!(reader.download(&replica, view, feed), expected, "{}", context());
                 assert_eq!(reader.read(&mut replica, view), expected, "read: {}", context());
+                assert!(reader.is_previewed_as_held(&replica, view), "preview: {}", context());
                 sizes.push(expected.len());
             }
             reader.frontier = replica.catalog().seen().clone();
@@ -237,6 +238,29 @@ impl Reader {
             assert_eq!(*sum, rows, "the changes do not add up");
         }
         rows
+    }
+
+    /// Whether a preview of the keys of all slices has exactly the derivations of its own.
+    fn is_previewed_as_held(&self, replica: &Replica, view: RelationId) -> bool {
+        let mut everyone = Replica::inputs_only(replica.app().clone());
+        everyone.merge(replica.catalog());
+        let born = everyone.publish_slices(view).born;
+        let (app, claims, frontier) = (replica.app(), &self.claims, &self.frontier);
+        let (holder, memberships) = (&Holder::new(app.clone()), BTreeMap::new());
+        let judge =
+            Judge { holder, relation: view, held: app, previewed: app, frontier, memberships };
+        let wanted =
+            Vec::from_iter(born.iter().flat_map(|it| judge.wanted(it.carrier, &[&it.derivation])));
+        let previewed = Previewed { app, relation: view, claims };
+        let preview = replica.preview(previewed, &[], &wanted, true, &mut (1 << 40)).unwrap().state;
+        let supports = |state: &ViewState| {
+            let of_carrier =
+                |all: &BTreeSet<Derivation>| all.iter().map(|it| it.support.clone()).collect();
+            Vec::<BTreeSet<_>>::from_iter(state.carriers().map(of_carrier))
+        };
+        let held = &self.held[&view];
+        supports(&preview) == supports(held)
+            && preview.bounds().keys().all(|it| held.bounds().contains_key(it))
     }
 
     /// What a holder reads that is given the slice.

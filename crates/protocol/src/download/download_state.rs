@@ -137,6 +137,16 @@ impl DownloadState {
         self.advance_as(Extent::WholeView, piece, lacking, may_end)
     }
 
+    /// The same for a piece of a slice.
+    pub(super) fn advance_slice_or_hold(
+        &mut self,
+        piece: &Piece<'_>,
+        lacking: impl FnOnce() -> Vec<Dot>,
+        may_end: bool,
+    ) -> Next {
+        self.advance_as(Extent::Slice, piece, lacking, may_end)
+    }
+
     fn advance_as(
         &mut self,
         extent: Extent,

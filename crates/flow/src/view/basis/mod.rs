@@ -8,6 +8,7 @@
 //! Invariant: an excerpt has every dot and rank of its rows, so each write wins or loses as in a real merge.
 //! Cost: that of the rows which are asked about, and a pass over a table that is joined on other than its key.
 
+mod admission;
 mod excerpt;
 mod search;
 mod verdict;
@@ -17,13 +18,16 @@ use std::collections::BTreeSet;
 use driftwood_lattice::{DotSet, Lattice};
 use serde::{Deserialize, Serialize};
 
-pub use self::{excerpt::Excerpt, verdict::Judge};
+pub use self::{
+    excerpt::Excerpt,
+    verdict::{Judge, Memberships},
+};
 use super::{
     cut::{ColumnsRead, Cut, note_columns},
     factors::Factors,
     shape::key_of,
 };
-use crate::{App, Key, RelationId, Value, ViewState};
+use crate::{App, Claims, Key, RelationId, Value, ViewState};
 
 /// The rows that have one of `keys` in these `columns`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +41,17 @@ struct Selection {
 pub struct Wanted {
     carrier: usize,
     rows: Selection,
+}
+
+/// Whose rows are previewed.
+#[derive(Clone, Copy)]
+pub struct Previewed<'a> {
+    /// Defines the relation. It may be of another SQL file than the replica's.
+    pub app: &'a App,
+    /// The view or table.
+    pub relation: RelationId,
+    /// If the view is sliced, a preview has only the rows and levels that these select.
+    pub claims: &'a Claims,
 }
 
 /// What a replica would publish of the rows that were wanted, if it merged some excerpts.

@@ -7,9 +7,9 @@ use driftwood_lattice::{
     table::{Incarnation, Table},
 };
 
-use super::{Excerpt, Preview, Selection, Wanted, deciding_columns, excerpt::ids, pick};
+use super::{Excerpt, Preview, Previewed, Selection, Wanted, deciding_columns, excerpt::ids, pick};
 use crate::{
-    App, Derivation, Expr, Key, Plan, RelationId, Replica, Row, Value, ViewState,
+    App, Claims, Derivation, Expr, Key, Plan, RelationId, Replica, Row, Value, ViewState,
     graph::{Batch, Sign, Tuple},
     inputs::tallies::Tallies,
     view::{
@@ -22,9 +22,12 @@ use crate::{
 /// What it costs to look at a row or a key, in the bytes by which a derivation is weighed.
 const VISIT_BYTES: u64 = 32;
 
-struct Search<'a> {
+pub(super) struct Search<'a> {
     replica: &'a Replica,
-    app: &'a App,
+    pub app: &'a App,
+    pub claims: &'a Claims,
+    /// For a slice: the rows of the excerpts. Any other that is shadowed is in no slice, and is left out.
+    sliced_excerpts: Option<&'a DotSet>,
     /// For each table, the keys that the excerpts have, as a merge would leave them.
     merged: &'a BTreeMap<RelationId, Table<Row>>,
     read: ColumnsRead,
@@ -34,15 +37,14 @@ struct Search<'a> {
 }
 
 impl Replica {
-    /// The `wanted` rows of `relation`, as `app` defines it, if `excerpts` were merged here. `app` may be
-    /// of another SQL file than the replica's. Tallies that are sent whole are left out, unless `with_tallies`.
+    /// The `wanted` rows of a relation, if `excerpts` were merged here.
+    /// Tallies that are sent whole are left out, unless `with_tallies`.
     ///
     /// All that it looks at or builds is taken from `budget_bytes`. It gives `None` if that runs out, or if
     /// the relation has no such carriers or columns.
     pub fn preview(
         &self,
-        app: &App,
-        relation: RelationId,
+        Previewed { app, relation, claims }: Previewed,
         excerpts: &[Excerpt],
         wanted: &[Wanted],
         with_tallies: bool,
@@ -73,8 +75,18 @@ impl Replica {
         }
 
         let (read, shadows) = (cut.columns_read(app), BTreeSet::new());
-        let mut search =
-            Search { replica: self, app, merged: &merged, read, deciding, shadows, budget_bytes };
+        let sliced_excerpts = app.is_sliced(relation).then_some(&excerpted);
+        let mut search = Search {
+            replica: self,
+            app,
+            claims,
+            sliced_excerpts,
+            merged: &merged,
+            read,
+            deciding,
+            shadows,
+            budget_bytes,
+        };
         let mut carriers = vec![BTreeSet::new(); cut.carriers.len()];
         for Wanted { carrier, rows } in wanted {
             let plan = cut.carriers.get(*carrier).filter(|it| rows.fits(it.width(app)))?;
@@ -110,8 +122,12 @@ impl Search<'_> {
         self.spend(derivation.weight_bytes()).map(|()| derivation)
     }
 
-    fn derive(&mut self, plan: &Plan, wanted: &Selection) -> Option<Vec<Derivation>> {
-        self.spend(VISIT_BYTES * (1 + wanted.keys.len() * wanted.columns.len()) as u64)?;
+    pub(super) fn spend_on_keys(&mut self, keys: usize, width: usize) -> Option<()> {
+        self.spend(VISIT_BYTES * (1 + keys * width) as u64)
+    }
+
+    pub(super) fn derive(&mut self, plan: &Plan, wanted: &Selection) -> Option<Vec<Derivation>> {
+        self.spend_on_keys(wanted.keys.len(), wanted.columns.len())?;
         let mut found = match plan {
             _ if wanted.keys.is_empty() => Vec::new(),
             Plan::Scan(table) => self.scan(*table, wanted)?,
@@ -119,6 +135,9 @@ impl Search<'_> {
                 let rows = self.derive(input, &wanted.passed_down(|at| columns[at].as_column()))?;
                 let map = |it: Derivation| self.build(it.derive(Expr::eval_row(columns, &it.row)));
                 rows.into_iter().map(map).collect::<Option<_>>()?
+            }
+            Plan::Filter { input, condition } if condition.reads_claims() => {
+                self.admit(input, condition, wanted)?
             }
             Plan::Filter { input, condition } => {
                 let rows = self.derive(input, wanted)?;
@@ -162,7 +181,13 @@ impl Search<'_> {
                 }
                 let rivals = table.rivals(presence, stored.row()).map(|(rival, _)| rival);
                 let winners = rivals.filter(|&rival| relation.picks_one() && rival > presence);
-                self.shadows.extend(winners.map(|winner| (presence, winner)));
+                let shadows = Vec::from_iter(winners.map(|winner| (presence, winner)));
+                self.shadows.extend(&shadows);
+                if !shadows.is_empty()
+                    && self.sliced_excerpts.is_some_and(|it| !it.contains(presence))
+                {
+                    continue;
+                }
                 let value = |at| if deciding.contains(&at) { row[at].clone() } else { Value::Null };
                 let cells = read.iter().map(|&column| stored.dot_of(presence, column));
                 let support = cells.chain([presence]).collect();
@@ -234,6 +259,9 @@ impl Search<'_> {
         let mut outbox = Outbox::new();
         for &id in cut.whole_tallies.keys().filter(|_| with_tallies) {
             let (conditions, tally) = (cut.conditions_on(id), self.replica.tallies().get(id));
+            let bind =
+                |any: Vec<Expr>| Vec::from_iter(any.iter().map(|it| it.with_claims(self.claims)));
+            let conditions = conditions.map(bind);
             for (key, level) in tally.into_iter().flat_map(|it| it.levels_from(&[])) {
                 self.spend(VISIT_BYTES)?;
                 if meets(conditions.as_deref(), key) {

@@ -8,11 +8,11 @@ use std::{
     sync::Arc,
 };
 
-use driftwood_lattice::{Dot, DotSet};
+use driftwood_lattice::{Dot, DotSet, Lattice};
 
 use super::{Preview, Selection, Wanted, pick};
 use crate::{
-    App, Derivation, Holder, Key, Plan, RelationId, ViewState,
+    App, Derivation, Holder, Key, Member, Plan, RelationId, Support, ViewState,
     view::{cut::Cut, factors::Factors, shape::key_of},
 };
 
@@ -28,7 +28,12 @@ pub struct Judge<'a> {
     pub previewed: &'a Arc<App>,
     /// The edits that the held derivations were derived from.
     pub frontier: &'a DotSet,
+    /// Empty, unless a slice is held.
+    pub memberships: Memberships<'a>,
 }
+
+/// For each derivation of a slice, with its carrier, the dots of each [membership](Member::membership) that admits it.
+pub type Memberships<'a> = BTreeMap<(usize, &'a Derivation), Vec<&'a Support>>;
 
 /// One way in which a carrier's rows reach the view: which of its columns show in the view's key, by name.
 struct Route {
@@ -48,6 +53,12 @@ impl<'a> Judge<'a> {
         let state = self.holder.state(self.relation);
         let losers = BTreeSet::from_iter(state.shadows().iter().map(|&(loser, _)| loser));
         numbered(state).filter(move |(_, it)| !it.support.iter().any(|dot| losers.contains(&dot)))
+    }
+
+    /// The dots that a held derivation of `carrier` rests on, and those that admit it to the slice.
+    pub fn dots(&self, carrier: usize, derivation: &'a Derivation) -> impl Iterator<Item = Dot> {
+        let memberships = self.memberships.get(&(carrier, derivation)).into_iter().flatten();
+        derivation.support.iter().chain(memberships.flat_map(|it| it.iter()))
     }
 
     /// What a preview must have for these `derivations` of `carrier` to be judged.
@@ -74,10 +85,19 @@ impl<'a> Judge<'a> {
     /// The derivations that the merge leaves out, by the `preview` of what was `wanted`.
     pub fn gone(&self, wanted: &[Wanted], preview: &Preview) -> Vec<(usize, &'a Derivation)> {
         let unknown = self.frontier.difference(&preview.seen).difference(&preview.excerpted);
-        let is_known = |it: &Derivation| {
-            !it.support.iter().any(|dot| unknown.contains(dot) || preview.unreadable.contains(dot))
+        let ended = self.ended_contests(preview);
+        // The preview of a slice leaves these out, though the holder knows better.
+        let hidden = DotSet::from_iter(ended.iter().map(|it| it.0)).difference(&preview.excerpted);
+        let is_unknown =
+            |dot| [&unknown, &preview.unreadable, &hidden].iter().any(|it| it.contains(dot));
+        let is_known = |carrier, it: &'a Derivation| {
+            // A row with the most memberships that are sent may have others.
+            let memberships = self.memberships.get(&(carrier, it)).map_or(0, Vec::len);
+            memberships < Member::MEMBERSHIPS_MAX && !self.dots(carrier, it).any(is_unknown)
         };
-        let standing = self.standing(preview);
+        let dead = DotSet::from_iter(ended.iter().map(|it| it.1));
+        let standing =
+            self.standing(preview, &dead.joined(self.holder.state(self.relation).dead()));
         if !self.is_same_edition() {
             return self.without_keys(standing, is_known);
         }
@@ -103,21 +123,34 @@ impl<'a> Judge<'a> {
             left.map(|left| *left -= 1).is_some()
         };
         let is_gone = |&(carrier, it): &(usize, &'a Derivation)| {
-            is_known(it)
+            is_known(carrier, it)
                 && !survivors.contains(&(carrier, &it.support))
                 && !has_stand_in(carrier, it)
         };
         asked.iter().copied().filter(is_gone).collect()
     }
 
-    /// The preview's derivations, less those that the holder knows to be dead or shadowed.
-    fn standing(&self, preview: &Preview) -> ViewState {
+    /// The preview's shadows whose winners have been deleted, if a slice is involved. A slice has no removed
+    /// dots. But a row that shows, though its winner is among the edits under it, has outlived that winner.
+    fn ended_contests(&self, preview: &Preview) -> Vec<(Dot, Dot)> {
+        if ![self.held, self.previewed].iter().any(|app| app.is_sliced(self.relation)) {
+            return Vec::new();
+        }
+        let shown =
+            DotSet::from_iter(self.shown().flat_map(|(carrier, it)| self.dots(carrier, it)));
+        let has_ended =
+            |&(loser, winner): &(Dot, Dot)| shown.contains(loser) && self.frontier.contains(winner);
+        preview.state.shadows().iter().copied().filter(has_ended).collect()
+    }
+
+    /// The preview's derivations, less those that the holder knows to be `dead` or shadowed.
+    fn standing(&self, preview: &Preview, dead: &DotSet) -> ViewState {
         let held = self.holder.state(self.relation);
         let unheard = held.shadows().iter().filter(|&&(_, winner)| !preview.seen.contains(winner));
         let shadows = preview.state.shadows().iter().chain(unheard);
-        let shadows = shadows.filter(|&&(_, winner)| !held.dead().contains(winner));
+        let shadows = shadows.filter(|&&(_, winner)| !dead.contains(winner));
         let losers = BTreeSet::from_iter(shadows.map(|&(loser, _)| loser));
-        let replaced = preview.rivals.intersection(held.dead());
+        let replaced = preview.rivals.intersection(dead);
         let (news, is_same) = (preview.seen.difference(self.frontier), self.is_same_edition());
         let stands = |it: &&Derivation| {
             let has = |test: &dyn Fn(Dot) -> bool| it.support.iter().any(test);
@@ -125,9 +158,7 @@ impl<'a> Judge<'a> {
             // It would have been, if the whole derivation is of its own edition and edits.
             let is_old = is_same && !has(&|dot| news.contains(dot));
             !has(&|dot| {
-                losers.contains(&dot)
-                    || replaced.contains(dot)
-                    || is_old && held.dead().contains(dot)
+                losers.contains(&dot) || replaced.contains(dot) || is_old && dead.contains(dot)
             })
         };
         let carriers =
@@ -140,11 +171,11 @@ impl<'a> Judge<'a> {
     fn without_keys(
         &self,
         standing: ViewState,
-        is_known: impl Fn(&Derivation) -> bool,
+        is_known: impl Fn(usize, &'a Derivation) -> bool,
     ) -> Vec<(usize, &'a Derivation)> {
         let (old, new) =
             (routes(self.held, self.relation), key_names(self.previewed, self.relation));
-        let unknown = Vec::from_iter(self.shown().filter(|(_, it)| !is_known(it)));
+        let unknown = Vec::from_iter(self.shown().filter(|&(carrier, it)| !is_known(carrier, it)));
         // The rows of one route may be joined with any of another's.
         if old.len() > 1 && !unknown.is_empty() {
             return Vec::new();

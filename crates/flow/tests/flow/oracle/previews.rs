@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context as _, Result, ensure};
-use driftwood_flow::{Derivation, Holder, Judge, RelationId, Replica, ViewShape};
+use driftwood_flow::{Derivation, Holder, Judge, Previewed, RelationId, Replica, ViewShape};
 use driftwood_lattice::DotSet;
 
 use super::reached::Reached;
@@ -26,14 +26,22 @@ pub fn check(
         all.filter(|it| !it.support.iter().any(|dot| losers.contains(&dot)))
     };
 
-    let judge = Judge { holder: &holder, relation, held: app, previewed: app, frontier };
+    let judge = Judge {
+        holder: &holder,
+        relation,
+        held: app,
+        previewed: app,
+        frontier,
+        memberships: Default::default(),
+    };
+    let previewed = Previewed { app, relation, claims: &Default::default() };
     let listed = DotSet::from_iter(judge.shown().flat_map(|(_, it)| it.support.iter()));
     let excerpts = Vec::from_iter(first.excerpts(relation, &listed, frontier, &|_| true));
     for (carrier, key) in ViewShape::of(app, relation).unwrap().keys().into_iter().enumerate() {
         let held = Vec::from_iter(judge.shown().filter(|it| it.0 == carrier).map(|it| it.1));
         let wanted = judge.wanted(carrier, &held);
         let gone_at = |replica: &Replica| {
-            let preview = replica.preview(app, relation, &excerpts, &wanted, true, &mut (1 << 40));
+            let preview = replica.preview(previewed, &excerpts, &wanted, true, &mut (1 << 40));
             let preview = preview.context("there is none")?;
             preview.state.check(app, relation)?;
             anyhow::Ok(Vec::from_iter(judge.gone(&wanted, &preview).into_iter().map(|it| it.1)))

@@ -153,7 +153,8 @@ impl Reviewing {
         let places = foldhash::HashMap::from_iter(places);
         let (mut asked, mut uses) = (Vec::new(), BTreeMap::<usize, usize>::new());
         for (carrier, it) in judge.shown() {
-            let needs = BTreeSet::from_iter(it.support.iter().filter_map(|dot| places.get(&dot)));
+            let needs =
+                BTreeSet::from_iter(judge.dots(carrier, it).filter_map(|dot| places.get(&dot)));
             needs.iter().for_each(|&&at| *uses.entry(at).or_default() += 1);
             if !needs.is_empty() || has_doubts(it) {
                 asked.push((carrier, it, Vec::from_iter(needs.into_iter().copied())));

@@ -143,6 +143,9 @@ impl Subscriptions {
 
     /// An erased level that some row shows must be on the disk again, or the next start would go back.
     fn keep_levels_in_use(&mut self, disk: &mut dyn Storage) {
+        for (place, level) in self.each.values_mut().flat_map(Subscription::take_erased) {
+            self.erased.entry(place).or_default().merge(&level);
+        }
         for subscription in self.each.values().filter(|_| !self.erased.is_empty()) {
             subscription.keep_levels(disk, &mut self.holder, &self.erased);
         }
@@ -294,7 +297,11 @@ impl Subscriptions {
         answer: &[u8],
     ) -> Result<Option<Progress>, DownloadError> {
         let subscription = self.each.get_mut(&relation).ok_or(DownloadError::Stale)?;
-        subscription.receive_answer(disk, &mut self.holder, answer)
+        let progress = subscription.receive_answer(disk, &mut self.holder, answer)?;
+        if progress == Some(Progress::Done) {
+            self.keep_levels_in_use(disk);
+        }
+        Ok(progress)
     }
 
     /// Takes an edge's answer to `request`. Commit `disk` before showing the result.
@@ -307,8 +314,7 @@ impl Subscriptions {
         let subscription = self.each.get_mut(&request.relation);
         let current = subscription.filter(|subscription| subscription.request() == *request);
         let subscription = current.ok_or(DownloadError::Stale)?;
-        let progress =
-            subscription.receive(disk, &mut self.holder, request, &bytes, &mut self.erased)?;
+        let progress = subscription.receive(disk, &mut self.holder, request, &bytes)?;
         if progress == Progress::Done {
             self.keep_levels_in_use(disk);
         }

@@ -263,15 +263,13 @@ impl Subscription {
         self.start_over(disk);
     }
 
-    /// Takes the answer to `request`, which is [`Self::request`]. If that replaces the slice of other
-    /// claims, its levels leave the disk, and are added to `erased`.
+    /// Takes the answer to `request`, which is [`Self::request`].
     pub fn receive(
         &mut self,
         disk: &mut dyn Storage,
         holder: &mut Holder,
         request: &Request,
         bytes: &[u8],
-        erased: &mut Levels,
     ) -> Result<Progress, DownloadError> {
         let piece = Piece::decode(request, bytes)?;
         self.asking.open = None;
@@ -292,9 +290,6 @@ impl Subscription {
             // The edge now has the edition, so the download goes on from where it was.
             return Ok(Progress::More);
         }
-        if request.slice.is_some() {
-            return self.receive_slice(disk, holder, &piece, bytes, erased);
-        }
         let may_end = !self.needs_extra_round(&piece, bytes);
         if may_end && self.awaits_basis(disk, holder, &piece, bytes)? {
             return Ok(Progress::More);
@@ -312,6 +307,9 @@ impl Subscription {
         bytes: &[u8],
         may_end: bool,
     ) -> Result<Progress, DownloadError> {
+        if self.source.is_sliced(request.relation) {
+            return self.take_piece_of_slice(disk, holder, piece, bytes, may_end);
+        }
         let shape = ViewShape::of(&self.source, request.relation).expect("it is held");
         let dead = removed_dots_kept(&self.archive, holder);
         let held = Holdings { shape: &shape, names: &self.names, dead };

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use driftwood_flow::{App, Edition, Excerpt, RelationId};
+use driftwood_flow::{App, Claims, Edition, Excerpt, Previewed, RelationId};
 use driftwood_lattice::{DotSet, Lattice};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -35,8 +35,13 @@ const IS_EXCERPT: u8 = 3;
 const IS_FILE: u8 = 4;
 
 /// The encoded answer to an encoded `question`, and its price. The answer is empty if there is none.
-pub(super) fn answer(question: &[u8], role: &str, state: &mut State) -> (Bytes, Millis) {
-    let mut asker = Asker { role, state, price_ms: QUESTION_MS };
+pub(super) fn answer(
+    question: &[u8],
+    role: &str,
+    claims: &Claims,
+    state: &mut State,
+) -> (Bytes, Millis) {
+    let mut asker = Asker { role, claims, state, price_ms: QUESTION_MS };
     let answer = stored::decode(question).ok().and_then(|Question { relation, form, subject }| {
         let edition = Edition { relation, form };
         match subject {
@@ -52,23 +57,24 @@ pub(super) fn answer(question: &[u8], role: &str, state: &mut State) -> (Bytes, 
 
 struct Asker<'a> {
     role: &'a str,
+    claims: &'a Claims,
     state: &'a mut State,
     price_ms: Millis,
 }
 
 impl Asker<'_> {
-    /// A preview of a sliced view would have the rows of other slices.
     fn may_ask(&self, app: &App, edition: Edition) -> bool {
-        app.has_edition(edition)
-            && app.may_read(self.role, edition.relation)
-            && !app.is_sliced(edition.relation)
+        app.has_edition(edition) && app.may_read(self.role, edition.relation)
     }
 
     fn gather(&mut self, edition: Edition, gather: &Gather) -> Option<Gathered> {
         let State { edits, amendments, .. } = &*self.state;
         let (replica, version) = (edits.safe.replica(), &amendments.safe_version);
         self.may_ask(replica.app(), edition).then_some(())?;
-        let listed = gather.listed.intersection(replica.catalog().seen());
+        let named = gather.listed.intersection(replica.catalog().seen());
+        // Even encrypted, a row of another slice would show its length.
+        let own = edits.safe.slice_dots(edition.relation, self.claims);
+        let listed = own.map_or_else(|| named.clone(), |own| own.intersection(&named));
         let is_due = |dot| !edits.unsettled.is_settled(dot) && !gather.gathered.contains(dot);
         let mut due = replica.excerpts(edition.relation, &listed, &gather.frontier, &is_due);
         let mut excerpts = Vec::new();
@@ -89,6 +95,7 @@ impl Asker<'_> {
             excerpts: excerpts.into(),
             has_more: due.next().is_some(),
             is_outdated: !replica.catalog().seen().covers(&gather.frontier)
+                || listed != named
                 || replica.app().variables_of(edition.relation).iter().any(has_died),
             file,
         })
@@ -103,8 +110,8 @@ impl Asker<'_> {
             excerpts.filter_map(|it| self.open(IS_EXCERPT, &it.0)).collect();
         let (replica, mut left) = (self.state.edits.safe.replica(), BUDGET_BYTES);
         let Review { wanted, with_tallies, .. } = review;
-        let preview =
-            replica.preview(&app, edition.relation, &excerpts, wanted, *with_tallies, &mut left);
+        let previewed = Previewed { app: &app, relation: edition.relation, claims: self.claims };
+        let preview = replica.preview(previewed, &excerpts, wanted, *with_tallies, &mut left);
         self.price_ms += (BUDGET_BYTES - left) / BUDGET_BYTES_PER_MS;
         Some(preview.map_or(Answer::TooLarge, Answer::Preview))
     }

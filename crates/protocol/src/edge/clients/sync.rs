@@ -234,7 +234,8 @@ impl OpenSync {
         if !self.relay.question.is_empty() && excess_ms(debts, self.relay_account, io.now) == 0 {
             io.note("basis_questions");
             let price_ms;
-            (self.answer, price_ms) = basis::answer(&self.relay.question, &self.role, state);
+            (self.answer, price_ms) =
+                basis::answer(&self.relay.question, &self.role, &self.claims, state);
             debts.charge(self.relay_account, price_ms, io);
         }
     }

@@ -1,5 +1,6 @@
 //! Phones that each hold the ads of one game.
 
+mod basis;
 mod crossing;
 mod losses;
 mod secrecy;

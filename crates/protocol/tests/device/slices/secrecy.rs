@@ -156,3 +156,26 @@ fn an_uncounted_write_does_not_tell_how_near_another_slices_campaign_is_to_its_c
         cluster.run(20_000);
     }
 }
+
+#[test]
+fn the_questions_of_another_game_about_its_basis_get_none_of_its_rows_or_counts() {
+    let mut cluster = Cluster::beyond_the_bound();
+    cluster.edit_at(0, [set_cap(9, SECRET_COUNT)]);
+    cluster.count_at(3, 9, SECRET_COUNT);
+    let (mut go, chess) = (Player::of(&["go"]), Player::of(&["chess"]));
+    let mut asked = Vec::new();
+    for seat in [0, 3] {
+        let mut session = go.device.begin_sync();
+        while session.outcome().is_none() {
+            let request = go.phone.device.request(&mut go.phone.disk, &session).unwrap().request;
+            go.step(&mut cluster, seat, &mut session);
+            if !request.relay.question.is_empty() {
+                let stolen = cluster.sync(seat, chess.identity.caller(), &request).relay.answer;
+                asked.push((go.replies.last().unwrap().relay.answer.clone(), stolen));
+            }
+        }
+    }
+    let [(excerpts, no_excerpts), (preview, no_preview)] = &asked[..] else { panic!("{asked:?}") };
+    assert!(excerpts.len() > 64 && no_excerpts.len() < 16);
+    assert_eq!([secrets_in(preview)[1], secrets_in(no_preview)[1]], [true, false]);
+}

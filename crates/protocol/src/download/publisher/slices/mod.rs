@@ -11,7 +11,7 @@ mod values;
 
 use std::sync::Arc;
 
-use driftwood_flow::{Born, Catalog, SliceDelta, Slices, Value};
+use driftwood_flow::{Born, Catalog, Member, SliceDelta, Slices, Value};
 use driftwood_lattice::{Dot, DotSet};
 use smallvec::SmallVec;
 
@@ -94,6 +94,17 @@ impl SliceFeed {
     /// Whether a new feed would be much smaller. To devices, one looks like a restart.
     pub fn is_cluttered(&self) -> bool {
         self.clutter() > 2 * self.first_clutter + 6 * self.rows.len() + CLUTTER_SLACK
+    }
+
+    /// The dots that these members rest on. Between two steps, the index may have rows that the feed does not.
+    fn dots_of(&self, members: &[Member]) -> DotSet {
+        let rows = members.iter().filter_map(|member| self.rows.get(member.id as usize));
+        let dot = |&NumberedDot { actor, seq }: &_| Dot {
+            actor: self.codebook.actors()[actor as usize],
+            seq,
+        };
+        let memberships = members.iter().flat_map(Member::membership).copied();
+        rows.flat_map(|row| &row.dots).map(dot).chain(memberships).collect()
     }
 
     fn clutter(&self) -> usize {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use driftwood_flow::{Claims, Key, RelationId, SliceDelta, ViewShape};
+use driftwood_lattice::DotSet;
 
 use super::{SliceFeed, answer::Asked};
 use crate::download::{Publisher, Request};
@@ -51,6 +52,13 @@ impl Publisher {
             looks_up.as_ref().is_some_and(|looks_up| looks_up(&(tally, key.clone())))
                 || shape.as_ref().is_some_and(|shape| shape.scans(claims, tally, key))
         }
+    }
+
+    /// The dots under the slice of `claims`, if `view` is sliced.
+    pub fn slice_dots(&self, view: RelationId, claims: &Claims) -> Option<DotSet> {
+        let published = self.slice_feeds.get(&view).zip(self.replica.slices(view));
+        let dots = published.map(|(feed, slices)| feed.dots_of(&slices.members(claims)));
+        self.replica.app().is_sliced(view).then(|| dots.unwrap_or_default())
     }
 
     /// Says whether the slices of `view` are published now.

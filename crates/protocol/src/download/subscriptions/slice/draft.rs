@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::{Value, ViewShape};
-use driftwood_lattice::{Dot, Lattice};
+use driftwood_lattice::{Dot, DotSet, Lattice};
 
 use super::{Levels, held::HeldSlice, member::Record};
 use crate::download::{
@@ -14,7 +14,7 @@ use crate::download::{
     subscriptions::update::bound_key,
 };
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(in crate::download::subscriptions) struct Draft {
     /// The hashes of the members, as of the last round that has ended.
     pub(super) hashes: BTreeSet<u64>,
@@ -72,6 +72,14 @@ impl Draft {
     /// Whether it has exactly the members that the edge had when the last piece ended a round.
     pub fn is_verified(&self) -> bool {
         self.expected == Some(checksum(self.hashes.iter().copied()))
+    }
+
+    /// The dots of its members.
+    pub(super) fn dots(&self, held: &HeldSlice) -> DotSet {
+        let old = self.hashes.iter().filter_map(|hash| held.members.get(hash));
+        let new = self.hashes.iter().filter_map(|hash| self.records.get(hash));
+        let new = new.flat_map(|record| record.support.iter().chain(&record.membership)).copied();
+        old.flat_map(|member| member.dots()).chain(new).collect()
     }
 
     pub(super) fn value<'a>(&'a self, held: &'a HeldSlice, name: Dot) -> Option<&'a Value> {

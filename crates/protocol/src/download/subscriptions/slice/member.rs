@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::download::slice::{member_hash, row_hash};
 
 /// A member without its large values.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Record {
     pub carrier: usize,
     /// Each column's value, or else its name.
@@ -26,6 +26,10 @@ pub(super) struct Member {
 }
 
 impl Member {
+    pub fn dots(&self) -> impl Iterator<Item = Dot> {
+        self.derivation.support.iter().chain(self.membership.iter())
+    }
+
     /// What the holder has of it. Members that differ only in their memberships are one row.
     pub fn row(&self) -> (usize, &Derivation) {
         (self.carrier, &self.derivation)

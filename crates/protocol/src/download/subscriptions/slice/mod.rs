@@ -8,8 +8,8 @@ mod removals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftwood_flow::{App, Claims, Holder, Key, RelationId, ViewShape};
-use driftwood_lattice::{Dot, Level};
+use driftwood_flow::{App, Claims, Holder, Key, Memberships, RelationId, ViewShape};
+use driftwood_lattice::{Dot, DotSet, Level};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::removals::Edits;
@@ -35,6 +35,8 @@ pub(super) struct Slice {
     pub claims: Claims,
     pub ids: SliceIds,
     pub held: HeldSlice,
+    /// Levels of earlier claims, which have just left the disk.
+    pub erased: Levels,
     /// `None` until a piece is staged.
     draft: Option<Draft>,
 }
@@ -56,8 +58,8 @@ pub(super) struct Verified {
 
 impl Slice {
     pub fn new(relation: RelationId) -> Self {
-        let (claims, ids, draft) = Default::default();
-        Self { relation, claims, ids, held: HeldSlice::new(relation), draft }
+        let (claims, ids, erased, draft) = Default::default();
+        Self { relation, claims, ids, held: HeldSlice::new(relation), erased, draft }
     }
 
     /// Reads what is held, as `app` defines it, and merges it into `holder`.
@@ -101,11 +103,39 @@ impl Slice {
         shape: &ViewShape,
         replaces: bool,
     ) -> Result<(), DownloadError> {
-        let start = || match replaces {
-            true => Draft::default(),
-            false => Draft::new(BTreeSet::from_iter(self.held.members.keys().copied())),
-        };
-        self.draft.get_or_insert_with(start).add(piece, shape)
+        let draft = self.draft.take().unwrap_or_else(|| self.first_draft(replaces));
+        self.draft.insert(draft).add(piece, shape)
+    }
+
+    fn first_draft(&self, replaces: bool) -> Draft {
+        Draft::new(BTreeSet::from_iter(self.held.members.keys().copied().filter(|_| !replaces)))
+    }
+
+    /// The dots of the members that it will hold once the download that ends with `last` is applied.
+    pub fn dots_after(
+        &self,
+        last: &Piece<'_>,
+        shape: &ViewShape,
+        replaces: bool,
+    ) -> Result<DotSet, DownloadError> {
+        let mut draft = self.draft.clone().unwrap_or_else(|| self.first_draft(replaces));
+        draft.add(last, shape)?;
+        Ok(draft.dots(&self.held))
+    }
+
+    /// The dots of held members that no member of `download` has.
+    pub fn dots_not_in(&self, download: &Verified) -> DotSet {
+        let held = DotSet::from_iter(self.held.members.values().flat_map(|member| member.dots()));
+        held.difference(&download.draft.dots(&self.held))
+    }
+
+    /// What admits each held row.
+    pub fn memberships(&self) -> Memberships<'_> {
+        let mut all = Memberships::new();
+        for member in self.held.members.values() {
+            all.entry(member.row()).or_default().push(&member.membership);
+        }
+        all
     }
 
     pub fn unstage(&mut self) {

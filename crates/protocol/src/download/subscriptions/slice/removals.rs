@@ -34,9 +34,10 @@ impl Slice {
         let ended = shadows.iter().filter(|&&(_, winner)| edits.applied.contains(winner));
         let hidden_in_vain = DotSet::from_iter(ended.map(|&(loser, _)| loser));
         let is_removed = |hash: &u64, member: &Member| {
-            let mut dots = member.derivation.support.iter().chain(member.membership.iter());
             !draft.hashes.contains(hash)
-                && !dots.any(|dot| edits.lacking.contains(dot) || hidden_in_vain.contains(dot))
+                && !member
+                    .dots()
+                    .any(|dot| edits.lacking.contains(dot) || hidden_in_vain.contains(dot))
         };
         let mut fates = BTreeMap::<_, Vec<bool>>::new();
         for (hash, member) in &self.held.members {

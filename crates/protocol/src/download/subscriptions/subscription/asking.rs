@@ -3,7 +3,7 @@
 //! A download is shown only once its basis is gathered, so a sync that breaks off leaves no row without one.
 
 use bytes::Bytes;
-use driftwood_flow::{Derivation, Holder, Judge, Preview, Support};
+use driftwood_flow::{Derivation, Holder, Judge, Preview, Support, ViewShape};
 use driftwood_lattice::{DotProbe, DotSet, Lattice};
 
 use super::Subscription;
@@ -49,11 +49,8 @@ impl Subscription {
         self.asking.open.as_ref().map(|it| &it.question)
     }
 
-    /// No edge previews a sliced view.
     pub fn set_offer(&mut self, offer: Option<Offer>) {
-        let is_sliced =
-            [&self.held, &self.source].iter().any(|it| it.is_sliced(self.archive.relation()));
-        self.asking.offer = offer.filter(|_| !is_sliced);
+        self.asking.offer = offer;
     }
 
     /// Whether a piece of these `bytes` must not end a download, since it is too large to wait for its basis.
@@ -114,7 +111,12 @@ impl Subscription {
         holder: &Holder,
         last: &Piece<'_>,
     ) -> Result<DotSet, DownloadError> {
-        let state = holder.state(self.archive.relation());
+        let relation = self.archive.relation();
+        if self.source.is_sliced(relation) {
+            let shape = ViewShape::of(&self.source, relation).expect("it is held");
+            return self.slice.dots_after(last, &shape, self.is_replacing());
+        }
+        let state = holder.state(relation);
         let mut supports = Vec::from_iter(state.carriers().flatten().map(|it| it.support.clone()));
         let mut dead = DotSet::new();
         let mut read = |piece: &Piece<'_>| {
@@ -144,6 +146,9 @@ impl Subscription {
             if offer.key_id.is_none() && std::mem::take(&mut self.has_basis) {
                 basis.erase(disk);
             }
+            return;
+        }
+        if self.shows_earlier_slice() {
             return;
         }
         let lacks_edition = progress == Progress::Behind && dead.is_none();
@@ -256,6 +261,7 @@ impl Subscription {
             held: &self.held,
             previewed: if is_held { &self.held } else { &self.source },
             frontier: self.applied_frontier(),
+            memberships: self.slice.memberships(),
         }
     }
 

@@ -43,6 +43,17 @@ impl Subscription {
         }
     }
 
+    /// The levels that have left the disk with the slice of earlier claims, since this was last called.
+    pub fn take_erased(&mut self) -> Levels {
+        std::mem::take(&mut self.slice.erased)
+    }
+
+    /// Whether the rows that show are the slice of earlier claims, of which no edge will say anything.
+    pub(super) fn shows_earlier_slice(&self) -> bool {
+        let present = || self.held.slice_id(self.archive.relation(), &self.slice.claims);
+        self.slice.ids.held.is_some_and(|id| id != present())
+    }
+
     /// Stores those of the `erased` levels that its rows depend on, and that its own bounds do not reach.
     pub fn keep_levels(&self, disk: &mut dyn Storage, holder: &mut Holder, erased: &Levels) {
         let (keys, mut levels) = (self.keys_read(holder), erased.clone());
@@ -73,20 +84,20 @@ impl Subscription {
         self.archive.left_at.is_some()
     }
 
-    /// [`Self::receive`], for a piece of a slice.
-    pub(super) fn receive_slice(
+    /// [`Self::take_piece`], for a piece of a slice.
+    pub(super) fn take_piece_of_slice(
         &mut self,
         disk: &mut dyn Storage,
         holder: &mut Holder,
         piece: &Piece<'_>,
         bytes: &[u8],
-        erased: &mut Levels,
+        may_end: bool,
     ) -> Result<Progress, DownloadError> {
         let (source, relation) = (self.source.clone(), self.archive.relation());
         let shape = ViewShape::of(&source, relation).expect("it is held");
         self.slice.stage(piece, &shape, self.is_replacing())?;
         let mut state = self.download_state.clone();
-        let next = state.advance_slice(piece, || self.slice.lacking());
+        let next = state.advance_slice_or_hold(piece, || self.slice.lacking(), may_end);
         let had_staged = self.has_staged();
         match next {
             Next::Continue => self.archive.stage(disk, self.download_state.request(), bytes),
@@ -103,10 +114,11 @@ impl Subscription {
                 };
                 if is_behind {
                     self.withdraw_from_slice(disk, holder, edits, &verified);
+                    self.asking.dead_there = Some(self.slice.dots_not_in(&verified));
                     self.start_over(disk);
                     return Ok(Progress::Behind);
                 }
-                self.make_way(disk, holder, erased);
+                self.make_way(disk, holder);
                 self.slice.apply(disk, holder, verified);
                 self.unstage(disk);
                 holder.set_awaited(relation, false);
@@ -132,8 +144,7 @@ impl Subscription {
         if held != wanted || !self.held.has_edition(self.download_state.request().edition()) {
             return;
         }
-        let applied =
-            &self.archive.left_at.as_ref().unwrap_or(self.download_state.cursor()).frontier;
+        let applied = self.applied_frontier();
         let lacking = &self.shown_frontier().difference(edits);
         let likeness = holder.likeness(self.archive.relation(), &self.held);
         let removed =
@@ -155,7 +166,7 @@ impl Subscription {
     }
 
     /// Brings the holder and the disk to the state from which a verified download starts.
-    fn make_way(&mut self, disk: &mut dyn Storage, holder: &mut Holder, erased: &mut Levels) {
+    fn make_way(&mut self, disk: &mut dyn Storage, holder: &mut Holder) {
         let relation = self.archive.relation();
         if self.withdrawn.take().is_some() {
             Withdrawn::erase(disk, relation);
@@ -169,7 +180,7 @@ impl Subscription {
         let mut levels = holder.state(relation).bounds().clone();
         if self.slice.ids.held != self.slice.ids.wanted {
             for (place, level) in source::levels(disk, relation).into_iter().chain(levels) {
-                erased.entry(place).or_default().merge(&level);
+                self.slice.erased.entry(place).or_default().merge(&level);
             }
             source::forget_levels(disk, relation);
             levels = Levels::new();
