@@ -74,6 +74,26 @@ fn verdict(client: &mut Client) -> String {
 }
 
 #[test]
+fn a_device_and_an_edge_read_an_outside_issuers_nested_claims_alike() {
+    let (site, key) = (Site::new(1), Key::ecdsa("a"));
+    let login = Login::start(&[&key]);
+    site.run(&format!("{} --role phone", login.add()));
+    let policy = "CREATE POLICY own ON plays FOR INSERT TO phone WITH CHECK (
+        song = auth.jwt()->'app'->>'song' AND (auth.jwt()->>'paid')::BOOLEAN
+        AND auth.uid() = (auth.jwt()->>'iss') || '#' || (auth.jwt()->>'sub'));";
+    fs::write(site.desk.path("new.sql"), [SQL, policy].concat()).unwrap();
+    site.run("apply new.sql");
+    let token = |song: i64| login.token(&key, json!({"app": {"song": song}, "paid": true}));
+    let phone = site.phone("a", &token(7));
+    phone.sync().unwrap();
+    assert!(phone.add("plays", 8, 1).is_err());
+    phone.add("plays", 7, 1).unwrap();
+    phone.set_token(&token(8)).unwrap();
+    phone.add("plays", 8, 1).unwrap();
+    assert!(phone.sync().unwrap().safe);
+}
+
+#[test]
 fn every_registered_claim_is_checked_and_a_refusal_names_it() {
     let (site, key) = (Site::new(1), Key::ecdsa("a"));
     let login = Login::start(&[&key]);

@@ -43,6 +43,8 @@ impl SavedTokens {
     ) -> Result<Self, OpenError> {
         let stored = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
         let mut tokens: Self = stored.or(Err(OpenError::Damaged("tokens")))?.unwrap_or_default();
+        // A salvaged record may be older than the tokens.
+        tokens.sweep(disk, outbox);
         if tokens.0.is_empty() && outbox.holds_any(Run { after: 0, last: outbox.saved }) {
             tokens.push(disk, identity, 0, true);
         }
@@ -52,8 +54,6 @@ impl SavedTokens {
 
     /// Notes that the updates after the first `saved` are made under `identity`.
     pub fn note_write(&mut self, disk: &mut dyn Storage, identity: &Identity, saved: u64) {
-        // A salvaged record may be older than the tokens.
-        self.0.retain(|token| token.after < saved);
         if self.0.last().is_none_or(|last| last.is_assumed || !last.is_like(identity)) {
             self.push(disk, identity, saved, false);
         }

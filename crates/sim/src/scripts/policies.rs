@@ -9,4 +9,5 @@ fn fixed_seeds_change_tokens_amid_faults_and_every_saved_write_counts() {
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
     assert!(summary.faults["token_changed"] > 0 && summary.paths["forbidden_writes"] > 0);
+    assert!(summary.paths["uploads_declined"] > 0);
 }
