@@ -44,6 +44,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [device-messages](device-messages.md): Protocol Buffers, features, and games that outlive their release
 - [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [storage-versions](storage-versions.md), [full-disk](full-disk.md)
 - [rotation](rotation.md): revoking subjects, and new keys with no restart
+- [write-policies](write-policies.md): which token and which policy judge a saved write, and when a refusal is final
 - [outside-issuers](outside-issuers.md): tokens of a login service, and where its keys come from
 - [dialling](dialling.md): slow name servers, dead addresses, proxies and a public certificate
 - [silent-mistakes](silent-mistakes.md): an edited file, a misspelt role, and a device that may not read

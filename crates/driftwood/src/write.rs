@@ -58,7 +58,7 @@ impl Device {
     /// for it in device.undelivered(WriteId(0))? {
     ///     if it.reason == Holdup::Refused {
     ///         println!("not allowed: {:?} on {:?} of {}", it.op, it.key, it.tally);
-    ///         device.discard(it.write)?;
+    ///         device.discard(&[it.write])?;
     ///     }
     /// }
     /// # Ok(())
@@ -68,9 +68,10 @@ impl Device {
         self.state().transact(Commit::WhenThereIsRoom, |core, disk| core.undelivered(disk, after))
     }
 
-    /// Lets go of a write that is refused or waiting. It is never sent again, and its stage is `Refused`.
-    pub fn discard(&self, write: WriteId) -> Result<(), Error> {
-        self.transact(|core, disk| core.discard(disk, write))
+    /// Lets go of writes that are refused or waiting, in one commit. They are never sent again, and their
+    /// stage is `Refused`. It stops with an error at the first that is neither.
+    pub fn discard(&self, writes: &[WriteId]) -> Result<(), Error> {
+        self.transact(|core, disk| writes.iter().try_for_each(|&write| core.discard(disk, write)))
     }
 
     /// Saves all of `writes` in one commit, or none of them. Edges may receive them in parts.

@@ -86,7 +86,7 @@ impl Device {
 
     /// Lets go of a write that is refused or waiting. It is never sent again.
     pub fn discard(&self, write: u64) -> Result<()> {
-        Ok(self.device.discard(WriteId(write))?)
+        Ok(self.device.discard(&[WriteId(write)])?)
     }
 
     /// The rows of `name` that start with `key`, in order: up to `limit` of them, from the first

@@ -41,7 +41,7 @@ pub fn discard(device: &Device, mut writes: Vec<u64>) -> Result<Answer> {
         writes.extend(refused.map(|it| it.write.0));
     }
     writes.dedup();
-    writes.iter().try_for_each(|&write| device.discard(WriteId(write)))?;
+    device.discard(&Vec::from_iter(writes.iter().copied().map(WriteId)))?;
     let text = format!("Discarded {}.", counted(writes.len(), "write"));
     Ok(Answer::new(text, json!({ "discarded": writes.len() })))
 }

@@ -27,7 +27,11 @@ struct Site {
 
 impl Site {
     fn new(size: u16) -> Self {
-        let site = Self { edges: Edges::started(SQL, size), desk: Desk::new(SQL) };
+        Self::running(SQL, size)
+    }
+
+    fn running(sql: &str, size: u16) -> Self {
+        let site = Self { edges: Edges::started(sql, size), desk: Desk::new(sql) };
         (0..size.into()).for_each(|seat| site.await_ready(seat));
         site
     }
@@ -75,14 +79,12 @@ fn verdict(client: &mut Client) -> String {
 
 #[test]
 fn a_device_and_an_edge_read_an_outside_issuers_nested_claims_alike() {
-    let (site, key) = (Site::new(1), Key::ecdsa("a"));
-    let login = Login::start(&[&key]);
-    site.run(&format!("{} --role phone", login.add()));
     let policy = "CREATE POLICY own ON plays FOR INSERT TO phone WITH CHECK (
         song = auth.jwt()->'app'->>'song' AND (auth.jwt()->>'paid')::BOOLEAN
         AND auth.uid() = (auth.jwt()->>'iss') || '#' || (auth.jwt()->>'sub'));";
-    fs::write(site.desk.path("new.sql"), [SQL, policy].concat()).unwrap();
-    site.run("apply new.sql");
+    let (site, key) = (Site::running(&[SQL, policy].concat(), 1), Key::ecdsa("a"));
+    let login = Login::start(&[&key]);
+    site.run(&format!("{} --role phone", login.add()));
     let token = |song: i64| login.token(&key, json!({"app": {"song": song}, "paid": true}));
     let phone = site.phone("a", &token(7));
     phone.sync().unwrap();
