@@ -165,6 +165,15 @@ impl Charter {
         let replaced = Vec::from_iter(self.roster.replaced());
         xxh3_64(&stored::encode(&(&self.layout, replaced, &self.seals, self.restoration)))
     }
+
+    /// A digest of the part of the seating that gives up disks or data. To move a ledger loses nothing.
+    pub(crate) fn losses(&self) -> u64 {
+        let (layout, replaced) = (&self.layout, Vec::from_iter(self.roster.replaced()));
+        let seats = (0..layout.edge_count()).map(crate::EdgeId);
+        let retired = seats.filter(|&it| layout.is_retired(it)).map(|it| (it, layout.stage(it)));
+        let retired = Vec::from_iter(retired);
+        xxh3_64(&stored::encode(&(retired, replaced, &self.seals, self.restoration)))
+    }
 }
 
 impl Lattice for Charter {

@@ -292,7 +292,7 @@ impl Edge {
         state.ledgers.honour(&charter.seals, &mut state.tree, io);
 
         self.neighbours = Neighbours::new(layout, &state.tree.shape, me);
-        state.roll_call.set_seating(charter.seating(), io.disk);
+        state.roll_call.set_charter(&charter, io.disk);
         state.quorum.set_members(&self.neighbours);
         self.reports = Reports::default();
         // So a retired edge stops only once two keepers have the layout that lets it.

@@ -185,7 +185,7 @@ impl Edge {
         let io = &mut Io { now, disk, links: &mut links, counts: &mut counts };
         let mut ledgers = Ledgers::open(id, &stored, vouched, is_alone, tuning, &mut tree, io)?;
         ledgers.honour(&stored.seals, &mut tree, io);
-        let roll_call = RollCall::open(&identity, stored.seating(), io.disk)?;
+        let roll_call = RollCall::open(&identity, &stored, io.disk)?;
         let quorum = Quorum::open(vouched, &neighbours, io.disk)?;
         let incarnation_history = IncarnationHistory::open(identity.disk_incarnation(), io.disk)?;
         let (own_adds, mut views) = (OwnAdds::default(), Views::new(tuning, now));

@@ -24,7 +24,7 @@ use super::{
     links::{Links, Neighbours},
     message::Message,
 };
-use crate::{EdgeId, Epoch, Millis, OpenError, Storage, Ticket, storage::Space, stored};
+use crate::{Charter, EdgeId, Epoch, Millis, OpenError, Storage, Ticket, storage::Space, stored};
 
 /// How far a ticket is ahead of the edge that gives it. The next call may have begun elsewhere already,
 /// but the one after waits for this edge. That one brings carried batches to their keepers, who may
@@ -39,8 +39,10 @@ pub(super) struct RollCall {
     seat: EdgeId,
     disk_incarnation: u64,
     seating: u64,
+    losses: u64,
     disk_incarnations: DiskIncarnations,
     disks: Epoch,
+    device_epoch: Epoch,
     stage: CallStage,
     /// The last call that some device waits for.
     wanted: u64,
@@ -85,7 +87,7 @@ impl CallStage {
         self.completed > 0
     }
 
-    /// The epoch that devices are told.
+    /// Differs between edges that have disk incarnations to swap.
     fn promoted_epoch(self) -> Epoch {
         Epoch(self.epoch.0 ^ self.promotions)
     }
@@ -103,7 +105,7 @@ impl CallStage {
 impl RollCall {
     pub fn open(
         identity: &Identity,
-        seating: u64,
+        charter: &Charter,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let record = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
@@ -114,9 +116,11 @@ impl RollCall {
         let mut roll_call = Self {
             seat: identity.seat,
             disk_incarnation: identity.disk_incarnation(),
-            seating,
+            seating: charter.seating(),
+            losses: charter.losses(),
             disk_incarnations,
             disks: Epoch::default(),
+            device_epoch: Epoch::default(),
             stage,
             wanted: 0,
             announced: stage,
@@ -126,7 +130,7 @@ impl RollCall {
             paid_at: 0,
             swap_at: 0,
         };
-        roll_call.set_seating(seating, disk);
+        roll_call.set_charter(charter, disk);
         Ok(roll_call)
     }
 
@@ -144,9 +148,9 @@ impl RollCall {
         !self.disk_incarnations.is_first(self.seat)
     }
 
-    /// The epoch in which devices check what they hold.
+    /// The epoch in which devices check what they hold. Unlike that of the calls, it outlasts a repair.
     pub fn epoch(&self) -> Epoch {
-        self.stage.promoted_epoch()
+        self.device_epoch
     }
 
     pub fn stage(&self) -> CallStage {
@@ -170,8 +174,13 @@ impl RollCall {
         ticket.call <= self.stage.completed
     }
 
+    pub fn set_charter(&mut self, charter: &Charter, disk: &mut dyn Storage) {
+        self.losses = charter.losses();
+        self.set_seating(charter.seating(), disk);
+    }
+
     /// Begins another epoch, if the seating or the disk incarnations have changed.
-    pub fn set_seating(&mut self, seating: u64, disk: &mut dyn Storage) {
+    fn set_seating(&mut self, seating: u64, disk: &mut dyn Storage) {
         // A repair ends the call, but not the device's wait for it, which `status` must go on showing.
         let is_reseated = std::mem::replace(&mut self.seating, seating) != seating;
         let wanted = u64::from(is_reseated && self.wanted > self.stage.completed);
@@ -179,6 +188,7 @@ impl RollCall {
         self.disks = self.disk_incarnations.disks(seating);
         let (epoch, promotions) =
             (self.disk_incarnations.epoch(seating), self.disk_incarnations.promotions());
+        self.device_epoch = Epoch(self.disk_incarnations.epoch(self.losses).0 ^ promotions);
         if epoch != self.stage.epoch {
             (self.stage, self.wanted) =
                 (CallStage { epoch, promotions, ..CallStage::default() }, wanted);
@@ -306,7 +316,8 @@ impl RollCall {
     }
 
     fn of_other_epochs(&self) -> impl Iterator<Item = EdgeId> {
-        let others = self.peers.iter().filter(|(_, it)| it.promoted_epoch() != self.epoch());
+        let others =
+            self.peers.iter().filter(|(_, it)| it.promoted_epoch() != self.stage.promoted_epoch());
         others.map(|(&peer, _)| peer)
     }
 

@@ -196,6 +196,13 @@ fn a_phone_keeps_what_only_edges_that_are_away_have() -> Result<()> {
     world.sync(0, C)?;
     world.run_for(25_000)?;
     assert_eq!(world.status(A).away, [C, F], "{ASTRAY}");
+    for _ in 0..2 {
+        world.sync(0, A)?;
+        world.run_for(2000)?;
+    }
+    assert_eq!(world.status(A).resets_await, [], "a repair has the phone check what it holds");
+    // A lost disk does.
+    world.wipe(D);
     for _ in 0..10 {
         world.sync(0, A)?;
         world.run_for(2000)?;
