@@ -282,6 +282,14 @@ enum DriftwoodResult driftwood_status(const struct DriftwoodDevice *device,
 // Replaces the token, until the device is closed. The new one must name the same subject.
 enum DriftwoodResult driftwood_set_token(const struct DriftwoodDevice *device, const char *token);
 
+// What `CURRENT_DATE` gives on this device. Use it in the keys of daily tallies. There is nothing to free.
+enum DriftwoodResult driftwood_today(const struct DriftwoodDevice *device,
+                                     struct DriftwoodValue *date);
+
+// Has its days begin at the midnight of a zone so many minutes east of UTC, across launches too.
+enum DriftwoodResult driftwood_set_utc_offset(const struct DriftwoodDevice *device,
+                                              int32_t minutes);
+
 // Replaces the edges' URLs, until the device is closed.
 enum DriftwoodResult driftwood_set_edges(const struct DriftwoodDevice *device,
                                          const char *const *edges,

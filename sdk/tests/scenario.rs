@@ -29,6 +29,7 @@ pub fn play(programs: &Programs) {
     let game = story.return_with_an_expired_token(confirmed);
     story.renew_and_deliver(game);
     story.use_every_type_and_error();
+    story.move_between_time_zones();
     story.meet_a_new_policy();
     story.meet_a_newer_folder();
     drop(story);
@@ -175,6 +176,17 @@ impl<'a> Story<'a> {
         assert_eq!(game.sync(), "done");
         self.model.half = Some(1);
         self.check_list(&mut game);
+    }
+
+    fn move_between_time_zones(&self) {
+        let mut game = self.launch(&self.cluster.token(SUBJECT));
+        for minutes in [-720, 840, 0] {
+            let now_s = || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs().cast_signed();
+            let today = || ((now_s() + 60 * minutes) / 86_400).to_string();
+            let (before, said, after) = (today(), game.ask(&format!("today {minutes}")), today());
+            assert!(said == before || said == after, "{said} is not {before}");
+        }
+        assert_eq!(game.ask("today 3600"), "Invalid");
     }
 
     /// As when a player goes back to an earlier build of the game.

@@ -1,9 +1,9 @@
 //! What a device is told when it opens.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use crate::{App, StoreOptions};
+use crate::{App, Clock, StoreOptions};
 
 /// What a [`Device`](crate::Device) needs besides its folder. Start from [`Config::new`].
 #[derive(Clone)]
@@ -33,6 +33,8 @@ pub struct Config {
     pub disk_bytes_max: Option<u64>,
     /// How a sync deals with edges that fail.
     pub retry: Retry,
+    /// Tells the time for `CURRENT_DATE`. It is the system's, unless a test sets another.
+    pub clock: Clock,
     /// Called whenever a [`Listener`](crate::Listener) may have something new, on the thread that
     /// made the change, with no lock held. It lets an event loop sleep between polls.
     pub on_change: Option<Arc<dyn Fn() + Send + Sync>>,
@@ -74,6 +76,7 @@ impl Config {
             store: StoreOptions::default(),
             disk_bytes_max: None,
             retry: Retry::default(),
+            clock: Arc::new(SystemTime::now),
             on_change: None,
         }
     }

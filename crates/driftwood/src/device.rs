@@ -4,7 +4,7 @@
 //! write waits at most for another's commit, or for a downloaded piece to be applied.
 
 use std::path::Path;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, TryLockError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, TryLockError, Weak};
 use std::time::{Duration, Instant};
 
 use driftwood_flow::RelationId;
@@ -15,7 +15,7 @@ use driftwood_store::Term;
 use crate::state::{Commit, Folder, State};
 use crate::sync::Network;
 use crate::token::{Token, only_device_role};
-use crate::{App, Config, Error, Stage, Status, WriteId};
+use crate::{App, Config, Date, Error, Stage, Status, WriteId};
 
 /// A replica in a folder.
 ///
@@ -42,6 +42,24 @@ struct Shared {
     network: Network,
 }
 
+/// A handle that does not keep the folder locked.
+pub(crate) struct WeakDevice(Weak<Shared>);
+
+impl WeakDevice {
+    pub(crate) fn exists(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+
+    /// Wakes the listeners, unless the device's date is the one that was `announced`.
+    pub(crate) fn announce_other_day(&self, announced: &mut Option<Date>) {
+        let Some(device) = self.0.upgrade().map(Device) else { return };
+        let today = device.today().ok();
+        if std::mem::replace(announced, today) != today {
+            device.announce_change();
+        }
+    }
+}
+
 impl Shared {
     fn is_forked(&self) -> bool {
         self.process != std::process::id()
@@ -66,15 +84,15 @@ impl Device {
         let role = config.role.as_deref().or_else(|| only_device_role(&config.app));
         let token = Token::parse(&config.token, role)?;
         let network = Network::new(&config)?;
-        let Config { app, on_change, store: mut options, .. } = config;
+        let Config { app, on_change, clock, store: mut options, .. } = config;
         // The folder may be opened again, after the application has changed its directory.
         let absolute = |path: &Path| std::path::absolute(path).unwrap_or_else(|_| path.into());
         options.witness_folder = absolute(&options.witness_folder);
         let bytes_max = config.disk_bytes_max.unwrap_or(u64::MAX);
         let folder = Folder { path: absolute(folder.as_ref()), options, bytes_max };
-        let mut in_a_child = State::new(app.clone(), folder.clone(), token.clone());
+        let mut in_a_child = State::new(app.clone(), folder.clone(), token.clone(), clock.clone());
         in_a_child.close(|| Error::Forked);
-        let mut state = State::new(app.clone(), folder, token);
+        let mut state = State::new(app.clone(), folder, token, clock);
         state.core()?;
         if config.learns_edges {
             state.transact(Commit::WhenThereIsRoom, |_, disk| {
@@ -84,7 +102,10 @@ impl Device {
         }
         let (state, in_a_child) = (Mutex::new(state), Mutex::new(in_a_child));
         let (process, changed) = (std::process::id(), Condvar::new());
-        Ok(Self(Arc::new(Shared { app, process, state, in_a_child, changed, on_change, network })))
+        let shared = Shared { app, process, state, in_a_child, changed, on_change, network };
+        let device = Self(Arc::new(shared));
+        device.state().unwatched = Some(WeakDevice(Arc::downgrade(&device.0)));
+        Ok(device)
     }
 
     pub(crate) fn is_forked(&self) -> bool {

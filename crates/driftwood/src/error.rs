@@ -10,6 +10,9 @@ use crate::{DeviceError, OpenError, StoreError};
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
+    /// The clock gives no date.
+    #[error("the clock is past the year 9999; set it")]
+    NoSuchDate,
     /// The application has no variable or view of this name.
     #[error("this application has no variable or view `{0}`; check the SQL file")]
     UnknownName(String),

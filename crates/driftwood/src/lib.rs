@@ -28,6 +28,7 @@
 
 mod allocator;
 mod config;
+mod days;
 mod device;
 mod error;
 mod listener;
@@ -39,6 +40,7 @@ mod write;
 
 pub use allocator::Allocator;
 pub use config::{Config, Retry};
+pub use days::Clock;
 pub use device::Device;
 pub use driftwood_flow::{
     self as flow, App, Changes, Date, Key, Numeric, Row, Rows, TallyOp, Timestamp, Uuid, Value,

@@ -37,10 +37,12 @@ impl Device {
         if !relation.could_start_with(place) || !place.starts_with(key) {
             return Err(Error::WrongPlace(name.into()));
         }
-        self.read(name, |rows| match after {
+        let mut state = self.state();
+        let rows = self.held_under(&mut state, name, key)?;
+        match after {
             Some(row) => collect(name, &rows, rows.after_with_prefix(row, key).take(limit)),
             None => collect(name, &rows, rows.with_prefix(key).take(limit)),
-        })?
+        }
     }
 
     /// Lends the rows of `name` to `reader`, to count or search without a copy.
@@ -63,7 +65,12 @@ impl Device {
         if !self.app()[id].accepts_key(&key) {
             return Err(DeviceError::WrongKey(tally.into()).into());
         }
-        Ok(kind.value(self.state().core()?.holder().level(id, &key)))
+        let mut state = self.state();
+        let holder = state.core()?.holder();
+        if holder.has_closed(id, &key) {
+            return Err(DeviceError::DayClosed(tally.into()).into());
+        }
+        Ok(kind.value(holder.level(id, &key)))
     }
 
     /// A threshold read: waits until `condition` holds of the rows of `name`. False after `timeout`.
@@ -91,9 +98,22 @@ impl Device {
     }
 
     pub(crate) fn held<'a>(&self, state: &'a mut State, name: &str) -> Result<Rows<'a>, Error> {
+        self.held_under(state, name, &[])
+    }
+
+    /// All the rows, for a read of those that start with `key`.
+    fn held_under<'a>(
+        &self,
+        state: &'a mut State,
+        name: &str,
+        key: &[Value],
+    ) -> Result<Rows<'a>, Error> {
         let relation = self.relation(name)?;
         DeviceError::unless_live(&self.app()[relation])?;
         let holder = state.core()?.holder();
+        if holder.has_closed(relation, key) {
+            return Err(DeviceError::DayClosed(name.into()).into());
+        }
         let rows = holder.read(relation).ok_or_else(|| Error::NotHeld(name.into()))?;
         holder.withheld(relation).map_or(Ok(rows), |why| Err(why.into()))
     }

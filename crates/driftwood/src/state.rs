@@ -13,6 +13,8 @@ use driftwood_protocol::Storage;
 use driftwood_protocol::device::{Device as Core, DeviceError};
 use driftwood_store::{Held, SpareFile, Store, Term, Wreck};
 
+use crate::days::{self, Clock};
+use crate::device::WeakDevice;
 use crate::listener::Queues;
 use crate::token::Token;
 use crate::{App, Error, OpenError, StoreError, StoreOptions};
@@ -54,16 +56,32 @@ pub(crate) struct State {
     core: Option<Box<Core>>,
     pub(crate) token: Token,
     pub(crate) queues: Queues,
+    pub(crate) clock: Clock,
+    /// The device, until a thread watches for its midnights. None does before it has a use for a date.
+    pub(crate) unwatched: Option<WeakDevice>,
 }
 
 impl State {
     /// The first call opens the folder.
-    pub(crate) fn new(app: Arc<App>, folder: Folder, token: Token) -> Self {
+    pub(crate) fn new(app: Arc<App>, folder: Folder, token: Token, clock: Clock) -> Self {
         let (ending, is_damaged, store, held, spare, core, queues) = Default::default();
-        Self { app, folder, ending, is_damaged, store, held, spare, core, token, queues }
+        Self {
+            app,
+            folder,
+            ending,
+            is_damaged,
+            store,
+            held,
+            spare,
+            core,
+            token,
+            queues,
+            clock,
+            unwatched: None,
+        }
     }
 
-    /// The core, for a call that does not touch the disk.
+    /// The core, for a call that does not touch the disk itself.
     pub(crate) fn core(&mut self) -> Result<&mut Core, Error> {
         let core = self.take_core()?;
         Ok(self.core.insert(core))
@@ -77,7 +95,12 @@ impl State {
     ) -> Result<T, Error> {
         let mut core = self.take_core()?;
         let resets = core.resets();
-        let outcome = self.commit(commit, |disk| call(&mut core, disk))?;
+        let now = days::unix_s(&self.clock);
+        let outcome = self.commit(commit, |disk| {
+            // The call may bring the first SQL file that has a use for it.
+            core.set_time(disk, now);
+            call(&mut core, disk)
+        })?;
         self.keep_spare(&core);
         self.queues.publish(core.take_changes());
         if core.resets() != resets {
@@ -190,7 +213,24 @@ impl State {
         Ok(self.store.insert(store))
     }
 
+    /// The core, at the clock's date.
     fn take_core(&mut self) -> Result<Box<Core>, Error> {
+        let mut core = self.take_or_load_core()?;
+        if core.uses_days() {
+            self.unwatched
+                .take()
+                .into_iter()
+                .for_each(|it| days::watch_midnights(it, self.clock.clone()));
+            let now = days::unix_s(&self.clock);
+            if core.is_other_day(now) {
+                self.commit(Commit::WhenThereIsRoom, |disk| core.set_time(disk, now))?;
+                self.queues.publish(core.take_changes());
+            }
+        }
+        Ok(core)
+    }
+
+    fn take_or_load_core(&mut self) -> Result<Box<Core>, Error> {
         if let Some(core) = self.core.take() {
             return Ok(core);
         }

@@ -23,7 +23,7 @@ pub use self::{
     identity::{ByRelation, RelationId},
     policy::{Policy, WriteCheck},
 };
-use crate::{Claim, Edition, Plan, Precision, TallyKind, Type, Value, view::edition};
+use crate::{Claim, Edition, Plan, Precision, Retention, TallyKind, Type, Value, view::edition};
 
 /// A checked application. Immutable.
 #[derive(Clone, Debug, Default)]
@@ -42,6 +42,7 @@ pub struct App {
     pub(crate) unmatched_grants: BTreeSet<(String, RelationId)>,
     /// The roles that are granted `EXPORT`.
     exporters: BTreeSet<String>,
+    pub(crate) uses_days: bool,
     /// Filled on first use, once the application is finished.
     digest: OnceLock<u64>,
 }
@@ -60,6 +61,9 @@ pub struct Relation {
     /// Whether it is exported. Only a tally can be.
     #[serde(skip_serializing_if = "Export::is_never")]
     pub export: Export,
+    /// Whether it is local or partitioned. Only a tally can be.
+    #[serde(skip_serializing_if = "Retention::is_default")]
+    pub retention: Retention,
     /// The ids of the columns after the key.
     #[serde(skip)]
     pub(crate) heading: Heading,
@@ -284,6 +288,7 @@ impl App {
     pub(crate) fn push(&mut self, relation: Relation) -> RelationId {
         let (id, place) = (relation.id(), self.relations.len());
         self.places.get_or_insert_with(id, || place);
+        self.uses_days |= relation.uses_days();
         self.relations.push((id, relation));
         self.relations[place].1.form = edition::form(self, id);
         id
@@ -334,6 +339,7 @@ impl Relation {
             key_len,
             definition,
             export: Export::Never,
+            retention: Retention::default(),
             heading,
             form: 0,
             claims,

@@ -39,6 +39,8 @@ pub enum Expr {
     /// Whether these values are a row of the plan, and none is null. In a view, the optimiser makes
     /// it a join, or else the index of slices answers it. By itself it is null.
     InQuery(Vec<Expr>, Arc<Plan>),
+    /// `CURRENT_DATE`. Each reader puts in the date of its own [calendar](crate::Calendar).
+    Today,
 }
 
 /// Operators with one operand.
@@ -98,7 +100,7 @@ impl Expr {
                 )
             }
             Self::Call(function, arguments) => function.apply(arguments, row),
-            Self::Claim(_) | Self::InQuery(..) => Value::Null,
+            Self::Claim(_) | Self::InQuery(..) | Self::Today => Value::Null,
         }
     }
 
@@ -143,7 +145,7 @@ impl Expr {
     /// The expression with its outermost parts for which `replacement` has an answer replaced.
     pub(crate) fn replace(&self, replacement: &mut impl FnMut(&Self) -> Option<Self>) -> Self {
         replacement(self).unwrap_or_else(|| match self {
-            Self::Column(_) | Self::Literal(_) | Self::Claim(_) => self.clone(),
+            Self::Column(_) | Self::Literal(_) | Self::Claim(_) | Self::Today => self.clone(),
             Self::InQuery(key, query) => {
                 Self::InQuery(key.iter().map(|it| it.replace(replacement)).collect(), query.clone())
             }
@@ -174,7 +176,7 @@ impl Expr {
     /// The expressions directly inside this one.
     pub(crate) fn operands(&self) -> impl Iterator<Item = &Self> {
         let (first, rest): (Option<&Self>, &[Self]) = match self {
-            Self::Column(_) | Self::Literal(_) | Self::Claim(_) => (None, &[]),
+            Self::Column(_) | Self::Literal(_) | Self::Claim(_) | Self::Today => (None, &[]),
             Self::Unary(_, operand) => (Some(operand), &[]),
             Self::Binary(_, left, right) => (Some(left), std::slice::from_ref(right)),
             Self::Call(_, arguments) | Self::InQuery(arguments, _) => (None, arguments),

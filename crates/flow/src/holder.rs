@@ -4,6 +4,8 @@
 //! order, repetition or batching. Once it has merged the state of a replica that has seen
 //! everything, it reads as that replica does.
 
+mod days;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -83,18 +85,20 @@ pub enum Withheld {
 }
 
 impl Holder {
-    /// A holder of nothing.
+    /// A holder of nothing but the local tallies.
     pub fn new(app: Arc<App>) -> Self {
         let tallies = Tallies::new(&app);
-        Self {
-            app,
+        let mut holder = Self {
+            app: app.clone(),
             tallies,
             held: BTreeMap::new(),
             awaited: BTreeSet::new(),
             computed: Vec::new(),
             watches: Watches::default(),
             claims: Claims::default(),
-        }
+        };
+        app.relations().filter(|(_, it)| it.is_local()).for_each(|(id, _)| holder.hold(id));
+        holder
     }
 
     /// The application.
@@ -105,11 +109,15 @@ impl Holder {
     /// Says whose slices it holds. The edge chooses the rows of tables, but levels are shared by all
     /// views and by the holder's own writes. So where claims choose among a tally's keys, it filters too.
     pub fn set_claims(&mut self, claims: &Claims) {
-        if std::mem::replace(&mut self.claims, claims.clone()) == *claims {
-            return;
+        if std::mem::replace(&mut self.claims, claims.clone()) != *claims {
+            self.hold_again();
         }
+    }
+
+    /// Builds each held relation again whose rows depend on the claims or the calendar.
+    fn hold_again(&mut self) {
         let filtered = self.held.iter().filter_map(|(&relation, held)| {
-            Some((relation, held.filtered_as.clone()?, held.state.clone()))
+            Some((relation, held.source.clone()?, held.state.clone()))
         });
         for (relation, source, state) in Vec::from_iter(filtered) {
             self.hold_as(relation, &source);
@@ -174,7 +182,13 @@ impl Holder {
     pub fn merge(&mut self, relation: RelationId, state: &ViewState) -> bool {
         self.hold(relation);
         state.bounds().iter().for_each(|((tally, key), level)| self.raise(*tally, key, *level));
-        self.change(relation, |held, tallies, listener| held.merge(state, tallies, listener))
+        self.change(relation, |held, tallies, listener| {
+            let is_new = held.merge(state, tallies, listener);
+            if state.bounds().keys().any(|(tally, key)| tallies.has_closed(*tally, key)) {
+                held.state.forget_bounds(|tally, key| tallies.has_closed(tally, key));
+            }
+            is_new
+        })
     }
 
     /// Takes derivations, each with its carrier, out of a relation that is held. Their dots do not die,
@@ -232,6 +246,7 @@ impl Holder {
     /// A holder of only this `state`, as `app` defines `relation`, with the levels that are known here.
     pub(crate) fn alone(&self, app: &Arc<App>, relation: RelationId, state: &ViewState) -> Self {
         let mut holder = Self { claims: self.claims.clone(), ..Self::new(app.clone()) };
+        holder.set_calendar(self.calendar());
         for id in app.variables_of(relation) {
             let levels = self.tallies.get(id).into_iter().flat_map(|it| it.levels_from(&[]));
             levels.for_each(|(key, level)| holder.raise(id, key, level));

@@ -1,6 +1,7 @@
 //! What is derived: convergent, incremental dataflow.
 
 mod app;
+mod calendar;
 mod claims;
 mod expr;
 mod graph;
@@ -25,6 +26,7 @@ pub use app::{
     App, AppError, ByRelation, Column, Concurrent, Definition, Draft, Export, Grant, Limits, Merge,
     Policy, Relation, RelationId, Right, WriteCheck,
 };
+pub use calendar::{Calendar, Retention};
 pub use claims::Claims;
 pub use expr::{BinaryOp, Builtin, Claim, Expr, Function, TimeField, TypeError, UnaryOp};
 pub use graph::DenseMap;

@@ -3,6 +3,7 @@
 //! Invariant: after a step, every relation reads as its definition gives for all that has been
 //! merged and raised, in whatever order. Cost: that of what changes, not of what is held.
 
+mod days;
 mod slices;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -76,6 +77,8 @@ struct Derived {
     /// The maintained views that are sliced, which are not among those.
     sliced: BTreeMap<RelationId, SlicedView>,
     publications: BTreeMap<RelationId, Publication>,
+    /// The publications that closed days have ended since the last step.
+    unpublished: Vec<RelationId>,
     /// Of all that is maintained or published.
     room: SharedRoom,
     watches: Watches,
@@ -98,6 +101,7 @@ impl Replica {
             maintained: Vec::new(),
             sliced: BTreeMap::new(),
             publications: BTreeMap::new(),
+            unpublished: Vec::new(),
             room: SharedRoom::default(),
             watches: Watches::default(),
             app,
@@ -202,7 +206,8 @@ impl Replica {
         let mut watches = std::mem::take(&mut self.derived.watches);
         let changes = watches.take(|relation| Some(self.read(relation)));
         self.derived.watches = watches;
-        let mut step = Step { changes, ..Step::default() };
+        let interrupted = std::mem::take(&mut self.derived.unpublished);
+        let mut step = Step { changes, interrupted, ..Step::default() };
         for (&id, publication) in &mut self.derived.publications {
             let slice_delta = publication.take_slice_delta();
             match (publication.take_interruption(), publication.take_delta()) {
@@ -255,6 +260,7 @@ impl Replica {
     /// How many rows have entered or left `plan`, a part of some view, since it was first
     /// maintained. None if it is not computed by itself, as inside a gate or a product.
     pub fn changes_of(&self, plan: &Plan) -> Option<u64> {
+        let plan = &Arc::new(plan.clone()).on(self.calendar());
         self.derived.maintained.iter().find_map(|views| views.changes_of(plan))
     }
 
@@ -328,8 +334,8 @@ impl Replica {
     /// Reads as `app` says from now on. No data is rewritten or dropped, and only the views that
     /// change, or whose tables do, are derived again.
     ///
-    /// A relation stays watched if it [reads alike](App::reads_alike), and published if its
-    /// [edition](App::edition) is the same.
+    /// A relation stays watched if it [reads alike](App::reads_alike), and published if it
+    /// [is sent alike](App::publishes_alike).
     pub fn upgrade(&mut self, app: Arc<App>) {
         let derived = &mut self.derived;
         derived.pass_on_rises();
@@ -342,11 +348,9 @@ impl Replica {
             }
         }
         derived.watches.retain(|id| app.reads_alike(&old, id));
-        derived.publications.retain(|&id, _| app.has_edition(old.edition(id)));
+        derived.publications.retain(|&id, _| app.publishes_alike(&old, id));
         let maintained = Vec::from_iter(derived.maintained.iter().flat_map(Maintained::views));
-        derived
-            .sliced
-            .retain(|&id, _| app.has_edition(old.edition(id)) && app.reads_alike(&old, id));
+        derived.sliced.retain(|&id, _| app.publishes_alike(&old, id) && app.reads_alike(&old, id));
         derived.maintained.retain(|views| views.survives(&old, &app));
         self.maintain_missing(&maintained);
     }

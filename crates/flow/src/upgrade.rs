@@ -173,6 +173,9 @@ fn check_relation<'a>(old: &App, was: &'a Relation, new: &'a App) -> Result<(), 
                        and what follows in another";
         return Err(Unsafe::new(now, problem, ANOTHER));
     }
+    if was.retention != now.retention {
+        return Err(Unsafe::new(now, "cannot change its LOCAL, PARTITION BY or `keep`", ANOTHER));
+    }
     if was.columns[..was.key_len] != now.columns[..now.key_len] {
         return Err(Unsafe::new(now, "cannot change its key, which names what is stored", ANOTHER));
     }

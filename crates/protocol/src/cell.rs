@@ -17,10 +17,10 @@ pub struct Cell {
 }
 
 impl Cell {
-    /// The kind of the cell's tally, or `None` if `app` has no such cell.
+    /// The kind of the cell's tally, or `None` if `app` has no such cell. A local tally has none.
     pub(crate) fn kind(&self, app: &App) -> Option<TallyKind> {
         let relation = app.get(self.tally).filter(|relation| relation.accepts_key(&self.key))?;
-        relation.tally_kind().filter(|kind| kind.accepts(self.lane, 0))
+        relation.tally_kind().filter(|kind| kind.accepts(self.lane, 0) && !relation.is_local())
     }
 
     /// A hash that is the same on every machine.

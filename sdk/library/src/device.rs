@@ -160,6 +160,16 @@ impl Device {
         Ok(self.device.set_token(token)?)
     }
 
+    /// What `CURRENT_DATE` gives on this device. Use it in the keys of daily tallies.
+    pub fn today(&self) -> Result<Value> {
+        Ok((&driftwood::Value::from(self.device.today()?)).into())
+    }
+
+    /// Has the device's days begin at the midnight of a zone so many minutes east of UTC, across launches too.
+    pub fn set_utc_offset(&self, minutes: i32) -> Result<()> {
+        Ok(self.device.set_utc_offset(minutes)?)
+    }
+
     /// Replaces the edges' URLs, until the device is closed.
     pub fn set_edges(&self, edges: Vec<String>) -> Result<()> {
         Ok(self.device.set_edges(edges)?)

@@ -1,6 +1,7 @@
 """The handle that an application holds."""
 
 import os
+from datetime import date
 
 from . import driftwood_sdk as native
 from .events import Change, Stream, Sync
@@ -143,6 +144,14 @@ class Device:
     def set_token(self, token):
         """Replaces the token, until the device is closed. It must name the same subject."""
         self._native.set_token(token)
+
+    def today(self) -> date:
+        """What `CURRENT_DATE` gives on this device. Use it in the keys of daily tallies."""
+        return from_value(self._native.today())
+
+    def set_utc_offset(self, minutes: int) -> None:
+        """Has its days begin at the midnight of a zone so many minutes east of UTC, across launches too."""
+        self._native.set_utc_offset(minutes)
 
     def set_edges(self, edges):
         """Replaces the edges' URLs, until the device is closed."""

@@ -47,6 +47,7 @@ static class Player
             case "intrude": new Device(options); break;
             case "add": return device.Add(words[1], int.Parse(words[2]));
             case "token": device.SetToken(words[1]); break;
+            case "today": device.SetUtcOffset(int.Parse(words[1])); return (device.Today() - new DateTime(1970, 1, 1)).Days;
             case "edge": device.SetEdges(words[1]); break;
             case "ask": asked = device.SyncAsync(); break;
             case "outcome": return asked.IsCompleted ? Show(asked.GetAwaiter().GetResult()) : "pending";

@@ -31,6 +31,7 @@ private class Player(val options: Options, val scope: CoroutineScope) {
             "intrude" -> Device.open(options)
             "add" -> device.add(words[1], words[2].toInt())
             "token" -> device.setToken(words[1])
+            "today" -> device.setUtcOffset(words[1].toInt()).let { device.today().toEpochDay() }
             "edge" -> device.setEdges(listOf(words[1]))
             "ask" -> ask()
             "outcome" -> outcome

@@ -68,6 +68,15 @@ static const char *add(const char *variable, const char *key) {
   return "";
 }
 
+static const char *print_today(const char *minutes) {
+  DriftwoodValue today;
+  DriftwoodResult result = driftwood_set_utc_offset(device, atoi(minutes));
+  if (result != DRIFTWOOD_RESULT_OK) return RESULTS[result];
+  OK(driftwood_today(device, &today));
+  printf("%" PRId64, today.integer);
+  return "";
+}
+
 static void print_status(void) {
   DriftwoodStatus status;
   OK(driftwood_status(device, &status));
@@ -164,6 +173,7 @@ static const char *obey(const char *command, const char *first, const char *seco
   if (IS("intrude")) return RESULTS[driftwood_open(&options, NULL)];
   if (IS("add")) return add(first, second);
   if (IS("token")) return RESULTS[driftwood_set_token(device, first)];
+  if (IS("today")) return print_today(first);
   if (IS("edge")) return RESULTS[driftwood_set_edges(device, &first, 1)];
   if (IS("ask")) return driftwood_sync_watch_free(asked), RESULTS[driftwood_sync(device, &asked)];
   if (IS("outcome")) return poll_sync(asked, "pending");

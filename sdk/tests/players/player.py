@@ -52,6 +52,11 @@ class Player:
     def token(self, token):
         self.device.set_token(token)
 
+    def today(self, minutes):
+        self.device.set_utc_offset(int(minutes))
+        today = self.device.today()
+        return (today - today.replace(1970, 1, 1)).days
+
     def edge(self, url):
         self.device.set_edges([url])
 

@@ -138,6 +138,16 @@ namespace Driftwood
         /// <summary>Replaces the token, until the device is disposed. It must name the same subject.</summary>
         public void SetToken(string token) => Call(call => driftwood_set_token(device, call.Pin(token)));
 
+        /// <summary>What `CURRENT_DATE` gives on this device. Use it in the keys of daily tallies.</summary>
+        public DateTime Today()
+        {
+            Check(driftwood_today(device, out var date));
+            return (DateTime)Marshalling.FromNative(date);
+        }
+
+        /// <summary>Has its days begin at the midnight of a zone so many minutes east of UTC, across launches too.</summary>
+        public void SetUtcOffset(int minutes) => Check(driftwood_set_utc_offset(device, minutes));
+
         /// <summary>Replaces the edges' URLs, until the device is disposed.</summary>
         public void SetEdges(params string[] edges) => Call(call => driftwood_set_edges(device, call.PinTexts(edges), (IntPtr)edges.Length));
 

@@ -82,6 +82,8 @@ namespace Driftwood
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_value(Handle device, IntPtr variable, IntPtr key, IntPtr keyLength, out Value value);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_status(Handle device, out Status status);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_set_token(Handle device, IntPtr token);
+        [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_today(Handle device, out Value date);
+        [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_set_utc_offset(Handle device, int minutes);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_set_edges(Handle device, IntPtr edges, IntPtr count);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_listen(Handle device, IntPtr name, out IntPtr listener);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_listener_poll(Handle listener, uint timeoutMs, out Change change);

@@ -2,6 +2,7 @@
 
 mod closing;
 mod cluster;
+mod days;
 mod disk;
 mod listening;
 mod network;

@@ -19,12 +19,13 @@ use std::{
     collections::BTreeMap,
     ops::ControlFlow,
     sync::{Arc, atomic::Ordering},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use backlog::{Backlog, Queued};
 pub(crate) use committed::{Committed, weight_bytes};
 use disk::Disk;
+use driftwood_flow::Date;
 use driftwood_protocol::{Edge, Millis, Output, Request, RequestId};
 use driftwood_store::{Store, StoreError, Term};
 pub(crate) use feed::{Cursor, Feed, Step};
@@ -123,6 +124,7 @@ impl Driver {
             let (began, flow) = self.handle_group();
             self.take_requests();
             self.shell.found_if_allowed(&mut self.edge);
+            tell_date(&mut self.edge);
             let outputs = self.edge.flush(self.shell.now(), &mut self.shell.disk);
             // An edge that is catching up is in doubt anyway, and need not pay for a witness that
             // outlives a reboot. One that has a founding to use must not seem to have lost a disk.
@@ -255,6 +257,10 @@ impl Driver {
             Committed { edge: &mut self.edge, feeds, now, disk_failure: outage.failure() };
         committed.serve(reads);
     }
+}
+
+fn tell_date(edge: &mut Edge) {
+    Date::in_utc(SystemTime::now()).into_iter().for_each(|today| edge.set_date(today));
 }
 
 impl Shell {

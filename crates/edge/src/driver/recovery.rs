@@ -107,6 +107,7 @@ impl Shell {
         self.disk.commit(Term::Lasting)?;
         let (mut edge, keyring) = (edge?, self.identity.keyring.clone());
         edge.check_endorsements_with(move |it| keyring.is_endorsed(&it.subject, &it.proof));
+        super::tell_date(&mut edge);
         self.founding.honoured = None;
         self.found_if_allowed(&mut edge);
         self.publish_charter(&edge)?;

@@ -225,6 +225,9 @@ impl Pinned {
         let relation = self.find(name)?;
         DeviceError::unless_live(&self.app[relation])
             .map_err(|it| Failure::invalid(it.to_string()))?;
+        if self.app[relation].is_local() {
+            return Err(Failure::invalid(DeviceError::Local(name.into()).to_string()));
+        }
         let may_read = self.app.may_read(&caller.role, relation);
         if may_read { Ok(relation) } else { Err(Refusal::MayNotRead(name.to_owned()).into()) }
     }

@@ -9,7 +9,7 @@ use super::{
     RelationId, Right,
 };
 use crate::{
-    Expr, Plan, TallyKind, TooLarge, TypeError, Value,
+    Expr, Plan, Retention, TallyKind, TooLarge, Type, TypeError, Value, calendar,
     expr::Domain,
     optimise::{find_keys, optimise_view},
     plan::Keys,
@@ -69,17 +69,21 @@ impl Draft {
         columns: Vec<Column>,
         kind: TallyKind,
     ) -> Result<RelationId, AppError> {
-        self.exported_tally(name, columns, kind, Export::Never)
+        self.tally_with(name, columns, kind, Export::Never, Retention::default())
     }
 
-    /// As [`Self::tally`], for one that may be exported.
-    pub fn exported_tally(
+    /// As [`Self::tally`], for one that may be exported, local or partitioned.
+    pub fn tally_with(
         &mut self,
         name: &str,
         columns: Vec<Column>,
         kind: TallyKind,
         export: Export,
+        retention: Retention,
     ) -> Result<RelationId, AppError> {
+        if let Some(fault) = retention_fault(retention, &columns, export) {
+            return Err(refuse(name, fault));
+        }
         if kind == TallyKind::Set && export != Export::Never {
             let advice = "export a GROW ONLY SET, or copy this one with `driftwood export NAME`";
             return Err(refuse(name, ("has removals, which the export does not follow", advice)));
@@ -90,7 +94,11 @@ impl Draft {
         }
         let key_len = columns.len().saturating_sub(usize::from(!kind.is_set()));
         let definition = Definition::Tally(kind);
-        self.add(Relation { export, ..Relation::new(name, columns, key_len, definition) })
+        self.add(Relation {
+            export,
+            retention,
+            ..Relation::new(name, columns, key_len, definition)
+        })
     }
 
     /// Declares a view, and optimises its plan. The plan may scan earlier views.
@@ -117,6 +125,7 @@ impl Draft {
         plan: &Arc<Plan>,
     ) -> Result<RelationId, AppError> {
         let plan = self.checked(plan)?;
+        calendar::misuse(&plan, &self.app).map_or(Ok(()), |fault| Err(refuse(name, fault)))?;
         slice::check(&plan, &self.app).map_err(|it| refuse(name, (it.problem, it.advice)))?;
         let domains = plan.domains(&self.app)?;
         if domains.len() != columns.len() {
@@ -237,6 +246,23 @@ impl Draft {
 
 fn refuse(name: &str, (problem, advice): Fault) -> AppError {
     AppError::Relation { name: name.into(), problem, advice }
+}
+
+fn retention_fault(retention: Retention, columns: &[Column], export: Export) -> Option<Fault> {
+    match retention.keep_days {
+        _ if retention.is_local && export != Export::Never => {
+            Some(("is local, so it never leaves its device", "remove its export, or LOCAL"))
+        }
+        None => None,
+        Some(0) => Some(("would close each day as it begins", "keep at least 1")),
+        Some(_) if columns.first().is_none_or(|column| column.ty != Type::Date) => {
+            Some(("is partitioned by something other than a day", "start its key with a DATE"))
+        }
+        Some(_) => (export == Export::Only).then_some((
+            "has export = 'only', so no edge holds any day of it",
+            "remove its PARTITION BY, or write export = 'also'",
+        )),
+    }
 }
 
 fn view_column(index: usize, name: &str, domain: Domain) -> Result<Column, AppError> {

@@ -14,6 +14,7 @@ impl Expr {
         match self {
             Self::Column(index) => names.get(*index).cloned().unwrap_or(format!("#{index}")),
             Self::Literal(value) => value.to_string(),
+            Self::Today => "CURRENT_DATE".into(),
             Self::Claim(claim) => claim.to_string(),
             Self::InQuery(key, _) if key.is_empty() => "EXISTS (subquery)".into(),
             Self::InQuery(key, _) if let [one] = &key[..] => {

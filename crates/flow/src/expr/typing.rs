@@ -54,6 +54,7 @@ impl Expr {
             Self::Unary(UnaryOp::Not, _) => operands[0].require("NOT", &[Type::Bool]),
             Self::Binary(op, ..) => op.domain(&operands),
             Self::Call(function, _) => function.domain(&operands),
+            Self::Today => Ok(Domain::of(Type::Date)),
             Self::Claim(_) => Ok(Domain::of(Type::Text).with_nullable(true)),
             Self::InQuery(..) => Ok(Domain::of(Type::Bool).with_nullable(true)),
         }

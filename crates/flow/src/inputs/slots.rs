@@ -44,6 +44,11 @@ impl Slots {
         }
     }
 
+    /// No slots, and the same alarms for new ones.
+    pub fn without_keys(&self) -> Self {
+        Self { absent_alarm: self.absent_alarm, ..Self::new(self.unset_alarm) }
+    }
+
     #[inline]
     pub fn get(&self, key: &Key) -> Option<&Slot> {
         match small(key) {

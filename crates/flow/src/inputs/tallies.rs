@@ -6,23 +6,27 @@
 //! Invariant: the rise that reaches a key's alarm is reported, and an earlier one may be.
 //! A report clears the alarm, and whoever still cares sets it again. A followed tally reports all.
 
-use std::{hint::black_box, sync::OnceLock};
+mod days;
+
+use std::{collections::BTreeMap, hint::black_box, sync::OnceLock};
 
 use driftwood_lattice::{Lattice, Level, PackedMap};
 
 use super::slots::Slots;
 use crate::{
-    App, ByRelation, Key, RelationId, Row, TallyKind, Value,
+    App, ByRelation, Calendar, Key, RelationId, Retention, Row, TallyKind, Value,
     graph::{Batch, DenseMap},
     read::hash_row,
 };
 
 /// Every tally of an application, by relation.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Tallies {
     tallies: ByRelation<Tally>,
     /// Each key once, with the level that it had just before its alarm rang.
     rung: Vec<(RelationId, Key, Level)>,
+    partitioned: BTreeMap<RelationId, Retention>,
+    calendar: Calendar,
 }
 
 /// One reported rise. Any rises before it were below the alarm, and so made no difference.
@@ -55,7 +59,7 @@ const RUNG: u64 = u64::MAX;
 
 impl Tallies {
     pub fn new(app: &App) -> Self {
-        let mut tallies = Self { tallies: ByRelation::default(), rung: Vec::new() };
+        let mut tallies = Self::default();
         tallies.declare(app);
         tallies
     }
@@ -64,6 +68,7 @@ impl Tallies {
     pub fn declare(&mut self, app: &App) {
         for (id, relation) in app.relations() {
             let Some(kind) = relation.tally_kind() else { continue };
+            self.partitioned.extend(relation.is_partitioned().then_some((id, relation.retention)));
             self.tallies.get_or_insert_with(id, || Tally {
                 kind,
                 key_len: relation.key_len,
@@ -75,7 +80,7 @@ impl Tallies {
         }
     }
 
-    /// Raises a key to at least `level`. Ignores what is no tally, or no key of it.
+    /// Raises a key to at least `level`. Ignores what is no tally, no key of it, or closed.
     #[inline]
     pub fn raise(&mut self, id: RelationId, key: &Key, level: Level) {
         if self.get_mut(id).is_some_and(|tally| !tally.raise_quietly(key, level)) {
@@ -97,7 +102,9 @@ impl Tallies {
 
     #[cold]
     fn raise_and_ring(&mut self, id: RelationId, key: &Key, level: Level) {
-        if let Some(before) = self.get_mut(id).and_then(|tally| tally.raise(key, level)) {
+        if !self.has_closed(id, key)
+            && let Some(before) = self.get_mut(id).and_then(|tally| tally.raise(key, level))
+        {
             self.rung.push((id, key.clone(), before));
         }
     }

@@ -94,7 +94,9 @@ impl Operator<Row> for Gate {
             let (key, Some(window)) = (Expr::eval_key(&self.key, row), self.window(row)) else {
                 continue;
             };
-            if self.windows.apply(&key, &window, sign) {
+            // The count of a closed day is null, which passes no limit.
+            let is_null = pass.tallies.has_closed(self.tally, &key) && !self.limits.is_empty();
+            if !is_null && self.windows.apply(&key, &window, sign) {
                 let level = pass.tallies.level(self.tally, &key);
                 if sign == Sign::Added {
                     pass.tallies.set_alarm(self.tally, &key, window.next_change(level));
@@ -164,7 +166,12 @@ impl Limit {
             _ => return None,
         };
         let past_value = open_below == or_equal;
-        (!reads(value, count)).then(|| Self { value: Expr::clone(value), past_value, open_below })
+        // An edge could not round a count to a limit that depends on the reader's date.
+        (!reads(value, count) && !value.reads_today()).then(|| Self {
+            value: Expr::clone(value),
+            past_value,
+            open_below,
+        })
     }
 }
 

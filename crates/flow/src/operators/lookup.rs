@@ -39,7 +39,7 @@ impl Operator<Row> for Lookup {
         for (row, sign) in pass.left.iter() {
             let key = Expr::eval_key(&self.key, row);
             if self.rows.apply(&key, row, sign) {
-                pass.output.push(self.extended(row, pass.tallies.level(self.tally, &key)), sign);
+                pass.output.push(Row::concat(row, &[pass.tallies.value(self.tally, &key)]), sign);
             }
         }
     }

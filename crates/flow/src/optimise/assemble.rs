@@ -4,6 +4,7 @@
 //! first. A part made of tables alone is a *carrier*, whose rows a holder of the view receives, so
 //! it is narrowed just before anything else is put on it. Parts that nothing links end as a product.
 //! Conditions on claims wait until a carrier ends, so that all below them is the same for every reader.
+//! Whatever reads `CURRENT_DATE` waits until after that, since only the reader knows its date.
 //!
 //! Invariant: every expression left in the block can be computed from what the parts still hold.
 
@@ -74,7 +75,10 @@ fn best_link(block: &Block, parts: &[Part]) -> Option<Link> {
         let [left, right, ..] = owners(expr)[..] else { return None };
         let is_key = matches!(expr, Expr::Binary(BinaryOp::Eq, ..))
             && expr.operands().all(|side| owners(side).len() == 1);
-        let is_above_cut = awaits_lookup || !parts[left].is_carrier || !parts[right].is_carrier;
+        let is_above_cut = awaits_lookup
+            || expr.reads_today()
+            || !parts[left].is_carrier
+            || !parts[right].is_carrier;
         Some(Link { is_keyless: !is_key, is_above_cut, left, right })
     };
     let conditions = block.conditions.iter().filter_map(|c| link(c, block.awaits_lookup(c)));
@@ -109,7 +113,12 @@ impl Part {
         let sources = &self.sources | &right.sources;
         let layout = [&self.layout[..], &right.layout].concat();
         let (mut on, mut rest) = (Vec::new(), Vec::new());
-        for condition in block.take_conditions(&sources) {
+        let is_carrier = self.is_carrier && right.is_carrier;
+        let conditions = match self.is_carrier || right.is_carrier {
+            true => block.take_conditions(&sources),
+            false => block.take_conditions_above_cut(&sources),
+        };
+        for condition in conditions {
             let key = match &condition {
                 Expr::Binary(BinaryOp::Eq, a, b) => [(a, b), (b, a)].into_iter().find(|(a, b)| {
                     block.is_ready(a, &self.sources) && block.is_ready(b, &right.sources)
@@ -121,7 +130,6 @@ impl Part {
                 None => rest.push(locate(&condition, &layout)),
             }
         }
-        let is_carrier = self.is_carrier && right.is_carrier;
         Self { plan: self.plan.join(right.plan, on, rest), layout, sources, is_carrier }
     }
 
@@ -132,11 +140,25 @@ impl Part {
             let lookup = block.lookups.remove(next);
             let key = lookup.key.iter().map(|part| locate(part, &self.layout)).collect();
             self.layout.push(Expr::Column(lookup.value));
-            let conditions = block.take_conditions(&self.sources);
+            let conditions = block.take_conditions_above_cut(&self.sources);
             let conditions = conditions.iter().map(|c| locate(c, &self.layout)).collect();
             self.plan = self.plan.lookup(lookup.tally, key).filter(conditions);
         }
+        let on_date = block.take_conditions_above_cut(&self.sources);
+        if !on_date.is_empty() || block.outputs.iter().any(Expr::reads_today) {
+            self = self.cut_for(&on_date, block);
+            self.plan = self.plan.filter(on_date.iter().map(|c| locate(c, &self.layout)).collect());
+        }
         self
+    }
+
+    /// As [`Self::cut`], and keeps what is needed for `conditions`, which have left the block.
+    fn cut_for(self, conditions: &[Expr], block: &mut Block) -> Self {
+        let outputs = block.outputs.len();
+        block.outputs.extend_from_slice(conditions);
+        let part = self.cut(block);
+        block.outputs.truncate(outputs);
+        part
     }
 
     /// If it is a carrier, the part with its conditions on claims.
@@ -184,7 +206,7 @@ impl Part {
     }
 
     fn find_wanted(&self, expr: &Expr, block: &Block, wanted: &mut Vec<Expr>) {
-        if expr.reads_claims() || !block.is_ready(expr, &self.sources) {
+        if expr.reads_claims() || expr.reads_today() || !block.is_ready(expr, &self.sources) {
             expr.operands().for_each(|operand| self.find_wanted(operand, block, wanted));
         } else if !expr.columns().is_empty() {
             push_new(wanted, expr);

@@ -72,16 +72,21 @@ impl Block {
         is_covered && !self.awaits_lookup(expr)
     }
 
-    /// Removes the conditions without claims that can be tested now, on a join of these sources.
+    /// Removes the conditions without claims or `CURRENT_DATE` that can be tested now, on a join of these sources.
     pub fn take_conditions(&mut self, sources: &Sources) -> Vec<Expr> {
-        self.take_ready(sources, false)
+        self.take_ready(sources, |it| !it.reads_claims() && !it.reads_today())
+    }
+
+    /// The same above the cut, where the date is known.
+    pub fn take_conditions_above_cut(&mut self, sources: &Sources) -> Vec<Expr> {
+        self.take_ready(sources, |it| !it.reads_claims())
     }
 
     /// The same for those with claims. One that reads no column also stays, to be tested on every
     /// part: where it fails, no part may be sent.
     pub fn take_claim_conditions(&mut self, sources: &Sources) -> Vec<Expr> {
         let mut ready = Vec::new();
-        for condition in self.take_ready(sources, true) {
+        for condition in self.take_ready(sources, Expr::reads_claims) {
             if !ready.contains(&condition) {
                 ready.push(condition);
             }
@@ -90,10 +95,10 @@ impl Block {
         ready
     }
 
-    fn take_ready(&mut self, sources: &Sources, with_claims: bool) -> Vec<Expr> {
+    fn take_ready(&mut self, sources: &Sources, is_wanted: fn(&Expr) -> bool) -> Vec<Expr> {
         let conditions = std::mem::take(&mut self.conditions).into_iter();
-        let (ready, waiting) = conditions
-            .partition(|it| it.reads_claims() == with_claims && self.is_ready(it, sources));
+        let (ready, waiting) =
+            conditions.partition(|it| is_wanted(it) && self.is_ready(it, sources));
         self.conditions = waiting;
         ready
     }

@@ -113,5 +113,5 @@ fn lookup(tally: &Relation, key: &[Expr], row: &[Domain]) -> Result<Domain, Type
     for (part, column) in key.iter().zip(&tally.columns) {
         part.domain(row)?.require("this tally's key", &[column.ty])?;
     }
-    Ok(kind.domain())
+    Ok(tally.lookup_domain(kind))
 }

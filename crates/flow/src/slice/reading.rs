@@ -12,11 +12,12 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 
 use crate::{
-    App, Born, Catalog, Changes, Claims, Key, RelationId, Row, Rows, SliceDelta, Slices, Value,
-    graph::{Excess, Purpose, Sign},
+    App, Born, Calendar, Catalog, Changes, Claims, Key, RelationId, Row, Rows, SliceDelta, Slices,
+    Value,
+    graph::{Excess, Purpose, SharedRoom, Sign},
     inputs::tallies::Tallies,
     read::{Form, Watches},
     view::{maintained::Maintained, publication::Publication},
@@ -44,9 +45,13 @@ pub(crate) struct SlicedView {
     /// By id.
     rows: Vec<Option<CarrierRow>>,
     open: BTreeMap<SliceName, OpenSlice>,
+    /// The keys that have bounds, under their forms [on any day](Key::on_any_day). Only if it reads dates.
+    days: Option<Days>,
     /// How many times a slice has been asked for.
     uses: u64,
 }
+
+type Days = HashMap<(RelationId, Key), HashSet<Key>>;
 
 #[derive(Clone, PartialEq)]
 struct CarrierRow {
@@ -87,10 +92,30 @@ impl SlicedView {
         tallies: &mut Tallies,
     ) -> Self {
         let publication = Publication::new(app, view, purpose, catalog, tallies);
+        let days = app.follows_calendar(view).then(Days::default);
         let mut sliced =
-            Self { publication, view, rows: Vec::new(), open: BTreeMap::new(), uses: 0 };
+            Self { publication, view, rows: Vec::new(), open: BTreeMap::new(), days, uses: 0 };
         sliced.step();
         sliced
+    }
+
+    /// Forgets the keys of closed days. [`Self::outdate`] must follow.
+    pub fn derive_again(
+        &mut self,
+        app: &App,
+        room: SharedRoom,
+        catalog: &Catalog,
+        tallies: &mut Tallies,
+    ) {
+        let fresh = Self::new(app, self.view, Purpose::Sharing(room), catalog, tallies);
+        *self = Self { open: take(&mut self.open), uses: self.uses, ..fresh };
+        self.publication.slices_mut().take_touched();
+    }
+
+    /// The calendar has changed, so each open slice is built again when it is next read.
+    pub fn outdate(&mut self) {
+        self.open.retain(|_, slice| slice.is_watched());
+        self.open.values_mut().for_each(|slice| slice.terms = None);
     }
 
     /// Takes in what has happened since the last step.
@@ -105,11 +130,19 @@ impl SlicedView {
         for Born { id, carrier, derivation } in born {
             self.rows[id as usize] = Some(CarrierRow { carrier, row: derivation.row });
         }
+        let mut on_any_day = Vec::new();
+        if let Some(days) = &mut self.days {
+            for (tally, key) in bounds.keys() {
+                let Some(any) = key.on_any_day() else { continue };
+                days.entry((*tally, any.clone())).or_default().insert(key.clone());
+                on_any_day.push((*tally, any));
+            }
+        }
         if self.open.is_empty() {
             return;
         }
         let touched = self.publication.slices_mut().take_touched();
-        let risen = HashSet::from_iter(bounds.into_keys());
+        let risen = HashSet::from_iter(bounds.into_keys().chain(on_any_day));
         for slice in self.open.values_mut() {
             slice.terms.take_if(|terms| !terms.is_disjoint(&touched));
             slice.risen.extend(slice.keys.intersection(&risen).cloned());
@@ -127,7 +160,13 @@ impl SlicedView {
         if self.open.is_empty() {
             slices.take_touched();
         }
-        let slice = self.open.entry(name).or_insert_with(|| OpenSlice::new(app, view, claims));
+        let slice = self
+            .open
+            .entry(name)
+            .or_insert_with(|| OpenSlice::new(app, view, claims, levels.calendar()));
+        if slice.tallies.calendar() != levels.calendar() {
+            slice.replace(view, OpenSlice::new(app, view, claims, levels.calendar()));
+        }
         self.uses += 1;
         slice.last_use = self.uses;
         if !slice.is_watched() {
@@ -136,7 +175,7 @@ impl SlicedView {
         if slice.terms.is_none() {
             slice.find_rows(slices, &self.rows, claims);
         }
-        slice.raise(levels);
+        slice.raise(levels, self.days.as_ref());
     }
 
     /// None unless the slice is open and up to date.
@@ -184,8 +223,9 @@ impl SlicedView {
 }
 
 impl OpenSlice {
-    fn new(app: &App, view: RelationId, claims: &Claims) -> Self {
+    fn new(app: &App, view: RelationId, claims: &Claims, calendar: Calendar) -> Self {
         let mut tallies = Tallies::new(app);
+        tallies.set_calendar(calendar);
         Self {
             view: Maintained::of_carriers(app, view, &app[view], claims, &mut tallies),
             fed: Vec::new(),
@@ -197,6 +237,15 @@ impl OpenSlice {
             watcher: Weak::new(),
             last_use: 0,
         }
+    }
+
+    /// Starts again from `fresh`. Its watcher hears only the difference.
+    fn replace(&mut self, view: RelationId, fresh: Self) {
+        let mut watches = take(&mut self.watches);
+        for (slice, sign) in [(&*self, Sign::Removed), (&fresh, Sign::Added)] {
+            slice.view.read(view).inspect(|rows| watches.note_all(view, rows, sign));
+        }
+        *self = Self { watches, watcher: take(&mut self.watcher), ..fresh };
     }
 
     fn is_watched(&self) -> bool {
@@ -230,12 +279,14 @@ impl OpenSlice {
         (self.fed, self.keys, self.terms) = (now, keys, Some(found.terms));
     }
 
-    fn raise(&mut self, levels: &Tallies) {
+    fn raise(&mut self, levels: &Tallies, days: Option<&Days>) {
         if self.risen.is_empty() {
             return;
         }
-        for (tally, key) in take(&mut self.risen) {
-            self.tallies.raise(tally, &key, levels.level(tally, &key));
+        for place @ (tally, key) in &take(&mut self.risen) {
+            for key in days.and_then(|days| days.get(place)).into_iter().flatten().chain([key]) {
+                self.tallies.raise(*tally, key, levels.level(*tally, key));
+            }
         }
         let rises = self.tallies.take_rises();
         self.view.run(&mut self.tallies, &rises, &mut self.watches);

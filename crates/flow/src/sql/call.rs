@@ -23,7 +23,6 @@ const AGGREGATES: &[Aggregate] =
 
 const CLOCKS: &[&str] = &[
     "NOW",
-    "CURRENT_DATE",
     "CURRENT_TIME",
     "CURRENT_TIMESTAMP",
     "LOCALTIME",
@@ -39,6 +38,15 @@ impl Expressions<'_> {
     pub(super) fn function(&mut self, call: &ast::Function) -> Outcome<Expr> {
         check_call(call)?;
         let name = plain_name(&call.name)?.value.to_ascii_uppercase();
+        if name == "CURRENT_DATE" {
+            if self.scope.is_none() {
+                let message = "CURRENT_DATE would give each replica its own answer";
+                return Err(Fault::new(message, "have the writer give the date"));
+            }
+            let is_bare = matches!(call.args, FunctionArguments::None);
+            let fault = || Fault::new("CURRENT_DATE takes no parentheses", "remove them");
+            return is_bare.then_some(Expr::Today).ok_or_else(fault);
+        }
         if let Some(aggregate) = AGGREGATES.iter().find(|aggregate| aggregate.name() == name) {
             return self.aggregate(*aggregate, arguments(call)?);
         }
@@ -119,7 +127,7 @@ fn unknown(name: &str) -> Fault {
     let differs = |help| Fault::new(format!("{name} would give each replica its own answer"), help);
     match name {
         _ if CLOCKS.contains(&name) => {
-            differs("have a server write the time into a table, and join that")
+            differs("use CURRENT_DATE, or have a server write the time into a table, and join that")
         }
         _ if DICE.contains(&name) => {
             differs("have the writer choose the value, and store it in a column")

@@ -150,7 +150,7 @@ impl Binder<'_> {
         }
         scope.plan = input.lookup(id, key);
         scope.row.truncate(width);
-        scope.row.push(kind.domain());
+        scope.row.push(self.app[id].lookup_domain(kind));
         Ok(())
     }
 }

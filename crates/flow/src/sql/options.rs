@@ -1,6 +1,6 @@
 //! `WITH (…)` after the columns of a variable.
 
-use sqlparser::tokenizer::Token;
+use sqlparser::{parser::Parser, tokenizer::Token};
 
 use super::{
     Fault, Outcome,
@@ -15,6 +15,7 @@ const EXPORTS: &[(&str, Export)] =
 #[derive(Default)]
 pub(super) struct Options {
     pub export: Option<Export>,
+    pub keep_days: Option<u16>,
 }
 
 impl Options {
@@ -31,7 +32,8 @@ impl Options {
         let name = name_of(&ident);
         let is_repeated = match name.as_str() {
             "export" => self.export.replace(parse_export(statement)?).is_some(),
-            _ => return Err(Fault::unknown("option", &name, ["export"]).or_at(ident.span)),
+            "keep" => self.keep_days.replace(parse_keep(statement)?).is_some(),
+            _ => return Err(Fault::unknown("option", &name, ["export", "keep"]).or_at(ident.span)),
         };
         if is_repeated {
             let fault = Fault::new(format!("`{name}` is given twice"), "keep one");
@@ -39,6 +41,13 @@ impl Options {
         }
         Ok(())
     }
+}
+
+fn parse_keep(statement: &mut Statement) -> Outcome<u16> {
+    statement.expect("=")?;
+    let fault = statement.expected("a number of days, from 1 to 65535");
+    let days = statement.parse(Parser::parse_literal_uint).ok().and_then(|it| it.try_into().ok());
+    days.filter(|&days| days > 0).ok_or(fault.with_help("keep = 2 keeps yesterday and today"))
 }
 
 fn parse_export(statement: &mut Statement) -> Outcome<Export> {

@@ -130,6 +130,11 @@ impl Policy {
         };
         let scope = Scope::new(Some(&relation.name), rows);
         let check = Expressions::new(&scope, "a policy").condition(&self.check)?;
+        if check.reads_today() {
+            let message =
+                "a policy cannot read CURRENT_DATE, since a write may be judged days later";
+            return Err(Fault::within(&self.check)(Fault::new(message, KEYS_HELP)));
+        }
         match check.columns().into_iter().find(|&column| column >= relation.key_len) {
             None => Ok(check),
             Some(column) => {

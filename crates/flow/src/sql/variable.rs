@@ -12,7 +12,7 @@ use super::{
     options::Options,
     statement::{Statement, is_word, name_of},
 };
-use crate::{Column, Concurrent, Draft, Export, Merge, Precision, TallyKind, Type};
+use crate::{Column, Concurrent, Draft, Export, Merge, Precision, Retention, TallyKind, Type};
 
 const TALLIES: &[(&str, TallyKind)] = &[
     ("COUNTER", TallyKind::Counter),
@@ -28,6 +28,15 @@ const OPENINGS: &[(&str, Option<TallyKind>)] = &[
     ("CREATE GROW ONLY SET", Some(TallyKind::GrowSet)),
 ];
 
+const LOCAL_OPENINGS: &[(&str, Option<TallyKind>)] = &[
+    ("CREATE LOCAL TABLE", None),
+    ("CREATE LOCAL SET", Some(TallyKind::Set)),
+    ("CREATE LOCAL GROW ONLY SET", Some(TallyKind::GrowSet)),
+];
+
+/// Yesterday and today.
+const KEEP_DAYS_DEFAULT: u16 = 2;
+
 /// A table or a tally, as written.
 pub(super) struct Variable {
     pub name: Ident,
@@ -36,6 +45,9 @@ pub(super) struct Variable {
     key: Option<Vec<Ident>>,
     /// Where `ON CONFLICT KEEP ALL` is.
     keep_all: Option<Span>,
+    is_local: bool,
+    /// The column of `PARTITION BY`.
+    partition: Option<Ident>,
     options: Options,
 }
 
@@ -80,7 +92,8 @@ fn spellings() -> impl Iterator<Item = (&'static str, Type)> {
 impl Variable {
     /// `None` if the statement is of another kind.
     pub fn parse(statement: &mut Statement) -> Outcome<Option<Self>> {
-        let Some(set) = statement.choose(OPENINGS) else { return Ok(None) };
+        let local = statement.choose(LOCAL_OPENINGS);
+        let Some(set) = local.or_else(|| statement.choose(OPENINGS)) else { return Ok(None) };
         let name = declared_name(statement)?;
         let mut variable = Self {
             name,
@@ -88,12 +101,18 @@ impl Variable {
             fields: Vec::new(),
             key: None,
             keep_all: None,
+            is_local: local.is_some(),
+            partition: None,
             options: Options::default(),
         };
         statement.expect("(")?;
         statement.closed_list(|statement| variable.parse_element(statement))?;
         let span = statement.span();
         variable.keep_all = statement.eat("ON CONFLICT KEEP ALL").then_some(span);
+        if statement.eat("PARTITION BY (") {
+            variable.partition = Some(statement.name()?);
+            statement.expect(")")?;
+        }
         variable.options = Options::parse(statement)?;
         Ok(Some(variable))
     }
@@ -184,7 +203,18 @@ impl Variable {
             }
             (Some(kind), None) => {
                 let export = self.options.export.unwrap_or(Export::Never);
-                draft.exported_tally(&name, columns, kind, export)
+                draft.tally_with(&name, columns, kind, export, self.retention()?)
+            }
+            (None, _)
+                if self.is_local
+                    || self.partition.is_some()
+                    || self.options.keep_days.is_some() =>
+            {
+                let message = format!("`{name}` is no tally, so it cannot be local or partitioned");
+                return Err(Fault::new(
+                    message,
+                    "give it a value such as a COUNTER, or make it a SET",
+                ));
             }
             (None, _) if self.options.export.is_some() => {
                 let help = "remove its WITH: `driftwood export NAME` copies the rows of a table";
@@ -199,6 +229,32 @@ impl Variable {
         };
         let spans: Vec<_> = self.fields.iter().map(|field| field.name.span).collect();
         declared.map(drop).map_err(|error| Fault::among(error, &spans))
+    }
+
+    fn retention(&self) -> Outcome<Retention> {
+        let (is_local, Options { export, keep_days }) = (self.is_local, &self.options);
+        let Some(column) = &self.partition else {
+            let fault = Fault::new("`keep` counts days", "put PARTITION BY (the day) before WITH");
+            return keep_days.map_or(Ok(Retention { is_local, keep_days: None }), |_| Err(fault));
+        };
+        if self.fields.first().is_none_or(|first| first.column.name != name_of(column)) {
+            let help = "declare a DATE as the key's first column, and name that";
+            let message = "a tally is partitioned by the first column of its key";
+            return Err(Fault::new(message, help).or_at(column.span));
+        }
+        if !is_local && export.is_none() {
+            let help = "add WITH (export = 'also') to keep them in the export, or \
+                        WITH (export = 'never') to discard them";
+            let message = "the file must say what becomes of this tally's closed days";
+            return Err(Fault::new(message, help).or_at(column.span));
+        }
+        if !is_local {
+            let help = "remove it: only a LOCAL tally drops old days";
+            return Err(
+                Fault::unsupported("PARTITION BY on a shared tally", help).or_at(column.span)
+            );
+        }
+        Ok(Retention { is_local, keep_days: Some(keep_days.unwrap_or(KEEP_DAYS_DEFAULT)) })
     }
 
     /// Where the column with this name is declared.

@@ -33,10 +33,11 @@ impl App {
             }
         }
         let mut vocabulary = Self::default();
-        for (Relation { name, key_len, definition, export, .. }, columns) in variables.into_values()
+        for (Relation { name, key_len, definition, export, retention, .. }, columns) in
+            variables.into_values()
         {
             let relation = Relation::new(name, columns, *key_len, definition.clone());
-            vocabulary.push(Relation { export: *export, ..relation });
+            vocabulary.push(Relation { export: *export, retention: *retention, ..relation });
         }
         vocabulary.grants.extend(limits.into_iter().map(|((role, relation), limits)| Grant {
             role: role.clone(),

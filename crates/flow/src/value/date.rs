@@ -26,6 +26,12 @@ impl Date {
         DAYS.contains(&days).then_some(Self(days))
     }
 
+    /// The day in UTC at this time, if that is from 1970 on, and in range.
+    pub fn in_utc(time: std::time::SystemTime) -> Option<Self> {
+        let days = time.duration_since(std::time::UNIX_EPOCH).ok()?.as_secs() / (24 * 60 * 60);
+        Self::from_days(days.try_into().ok()?)
+    }
+
     /// The days since 1970-01-01.
     pub fn days(self) -> i64 {
         self.0

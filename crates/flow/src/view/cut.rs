@@ -14,6 +14,7 @@ use std::{
 use super::factors::Factors;
 use crate::{
     App, Expr, Key, Plan, RelationId, Value,
+    calendar::is_daily,
     operators::{GatePlan, Limit},
     plan::conjunction,
     slice::Selection,
@@ -45,17 +46,31 @@ pub(crate) struct CarrierLookup {
     /// Whether no operator lies between the two.
     #[serde(skip)]
     pub is_direct: bool,
+    /// Whether its key starts with the reader's date.
+    #[serde(skip)]
+    pub is_daily: bool,
 }
 
 impl CarrierLookup {
-    /// The keys that `lookups` read for this row of `carrier`.
+    /// The keys that `lookups` read for this row of `carrier`. A lookup by `CURRENT_DATE` gives its
+    /// key [on any day](Key::on_any_day), and no other gives one that starts with null.
     pub fn keys(
         lookups: &[Self],
         carrier: usize,
         row: &[Value],
     ) -> impl Iterator<Item = (RelationId, Key)> {
         let lookups = lookups.iter().filter(move |lookup| lookup.carrier == carrier);
-        lookups.map(|lookup| (lookup.tally, Expr::eval_key(&lookup.key, row)))
+        lookups.filter_map(|lookup| {
+            let key = lookup.key_of(row);
+            (key.first() != Some(&Value::Null) || lookup.is_daily).then_some((lookup.tally, key))
+        })
+    }
+
+    pub fn key_of(&self, row: &[Value]) -> Key {
+        match self.is_daily {
+            true => Key::on_day(Value::Null, &Expr::eval_key(&self.key[1..], row)),
+            false => Expr::eval_key(&self.key, row),
+        }
     }
 }
 
@@ -68,6 +83,10 @@ impl Cut {
         let factors = Factors::of(app, relation).plans;
         factors.iter().for_each(|plan| _ = cut.descend(app, plan));
         cut.note_product(&Vec::from_iter(&factors));
+        // Nothing is sent of a local tally.
+        cut.lookups.retain(|lookup| !app[lookup.tally].is_local());
+        cut.whole_tallies.retain(|&tally, _| !app[tally].is_local());
+        cut.unmatched.retain(|&variable| !app[variable].is_local());
         cut
     }
 
@@ -109,8 +128,13 @@ impl Cut {
             }
             (Plan::Lookup { input, tally, key }, _) => self.look_up(app, input, *tally, key, None),
             (Plan::Scan(tally), _) => self.whole_tallies.entry(*tally).or_default().push(None),
-            (Plan::Filter { input, condition }, _) if let Plan::Scan(tally) = **input => {
-                let is_on_key = |it: &&Expr| it.columns().iter().all(|&at| at < app[tally].key_len);
+            (Plan::Filter { input, condition }, _)
+                if let Plan::Scan(tally) = **input
+                    && app[tally].tally_kind().is_some() =>
+            {
+                let is_on_key = |it: &&Expr| {
+                    !it.reads_today() && it.columns().iter().all(|&at| at < app[tally].key_len)
+                };
                 let on_key = condition.conjuncts().into_iter().filter(is_on_key).cloned();
                 self.whole_tallies.entry(tally).or_default().push(conjunction(on_key.collect()));
             }
@@ -149,20 +173,50 @@ impl Cut {
         limits: Option<Vec<Limit>>,
     ) {
         if let Some(carrier) = self.descend(app, input) {
-            let key = key.to_vec();
-            self.lookups.push(CarrierLookup { carrier, tally, key, limits, is_direct: true });
-        } else if let Some((carrier, key)) = self.trace(app, input, key.to_vec()) {
+            let (key, is_daily) = (key.to_vec(), is_daily(&app[tally], key));
             self.lookups.push(CarrierLookup {
                 carrier,
                 tally,
                 key,
-                limits: None,
+                limits,
+                is_direct: true,
+                is_daily,
+            });
+        } else if let Some((carrier, traced)) = self.trace(app, input, key.to_vec())
+            && let is_daily = is_daily(&app[tally], &traced)
+            && (is_daily || !traced.iter().any(Expr::reads_today))
+        {
+            let limits = limits.and_then(|it| self.trace_limits(app, input, key, it, carrier));
+            self.lookups.push(CarrierLookup {
+                carrier,
+                tally,
+                key: traced,
+                limits,
                 is_direct: false,
+                is_daily,
             });
         } else {
             self.whole_tallies.entry(tally).or_default().push(None);
             self.unmatched.extend((!key.is_empty()).then_some(tally));
         }
+    }
+
+    /// The limits of a gate over `plan`, in the rows of `carrier`, if they come from the same row as its `key`.
+    fn trace_limits(
+        &self,
+        app: &App,
+        plan: &Arc<Plan>,
+        key: &[Expr],
+        mut limits: Vec<Limit>,
+        carrier: usize,
+    ) -> Option<Vec<Limit>> {
+        let both = limits.iter().map(|limit| &limit.value).chain(key).cloned().collect();
+        let (source, mut values) = self.trace(app, plan, both)?;
+        let traced_key = (source, values.split_off(limits.len()));
+        limits.iter_mut().zip(values).for_each(|(limit, value)| limit.value = value);
+        let is_known = !limits.iter().any(|limit| limit.value.reads_today());
+        (is_known && source == carrier && self.trace(app, plan, key.to_vec())? == traced_key)
+            .then_some(limits)
     }
 
     /// If each row of `plan` takes its `key` from a row of one carrier: that, and the key over its rows.
@@ -208,11 +262,12 @@ pub(crate) fn is_carrier(app: &App, plan: &Plan) -> bool {
     is_monotone(app, plan) && (!plan.reads_claims() || Selection::fits(plan))
 }
 
-/// Whether `plan` has no tally and no fold, its subqueries aside.
+/// Whether `plan` has no tally, no fold and no `CURRENT_DATE`, its subqueries aside.
 pub(crate) fn is_monotone(app: &App, plan: &Plan) -> bool {
     match plan {
         Plan::Scan(variable) => app[*variable].tally_kind().is_none(),
         Plan::Fold { .. } | Plan::Lookup { .. } => false,
+        _ if plan.expressions().into_iter().any(Expr::reads_today) => false,
         _ => plan.inputs().into_iter().all(|input| is_monotone(app, input)),
     }
 }

@@ -10,7 +10,10 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 
-use super::{cut::Cut, factors::Factors};
+use super::{
+    cut::{CarrierLookup, Cut},
+    factors::Factors,
+};
 use crate::{App, Column, Definition, Expr, Plan, RelationId, app::digest};
 
 /// A relation, in one form of what its holders receive. Only states of one edition merge.
@@ -40,6 +43,21 @@ impl App {
         self.get(edition.relation).is_some_and(|relation| relation.form == edition.form)
     }
 
+    /// Whether it sends the same for `relation` as `other` does, which has that relation.
+    ///
+    /// An edition does not name the limits of a gate that stands on another. Rows and bounds are true
+    /// under any limits, so a holder keeps them. But it needs more bounds once those limits change.
+    pub fn publishes_alike(&self, other: &Self, relation: RelationId) -> bool {
+        let lookups = |app| digest(&Cut::of(app, relation).lookups);
+        self.has_edition(other.edition(relation)) && lookups(self) == lookups(other)
+    }
+
+    /// Whether some bounds of `relation` are rounded to limits that its edition does not name.
+    pub fn has_stacked_gates(&self, relation: RelationId) -> bool {
+        let is_stacked = |lookup: &CarrierLookup| !lookup.is_direct && lookup.limits.is_some();
+        self.get(relation).is_some() && Cut::of(self, relation).lookups.iter().any(is_stacked)
+    }
+
     /// Whether both have `relation`, with the same columns and for any data the same rows.
     pub fn reads_alike(&self, other: &Self, relation: RelationId) -> bool {
         let meaning = |app: &Self| {
@@ -59,7 +77,7 @@ impl App {
             return false;
         };
         if self[view].columns.len() <= other[view].columns.len()
-            || self.edition(view) != other.edition(view)
+            || !self.publishes_alike(other, view)
         {
             return false;
         }
@@ -84,7 +102,9 @@ pub(crate) fn form(app: &App, relation: RelationId) -> u32 {
 /// Gives `view` another edition if its holders are sent less of a tally than [`form`] says.
 pub(crate) fn narrow(app: &mut App, view: RelationId) {
     let cut = Cut::of(app, view);
-    let lookups = Vec::from_iter(cut.lookups.iter().filter(|lookup| !lookup.is_direct));
+    // Releases that sent these counts exactly gave the same editions: see `App::publishes_alike`.
+    let indirect = cut.lookups.iter().filter(|lookup| !lookup.is_direct);
+    let lookups = Vec::from_iter(indirect.map(|it| CarrierLookup { limits: None, ..it.clone() }));
     let conditions = cut.whole_tallies.keys().filter_map(|&id| Some((id, cut.conditions_on(id)?)));
     let conditions = Vec::from_iter(conditions);
     if !lookups.is_empty() || !conditions.is_empty() {

@@ -23,8 +23,8 @@ pub(crate) struct Held {
     losers: Vec<Dot>,
     /// A column that is to be shown, and that the state has no value for.
     lacking: Option<String>,
-    /// The application that it is held as, if the holder's own claims filter a tally of it.
-    pub filtered_as: Option<App>,
+    /// The application that it is held as, if the holder's own claims or calendar decide its rows.
+    pub source: Option<App>,
 }
 
 impl Held {
@@ -38,8 +38,8 @@ impl Held {
         let view = Maintained::of_carriers(app, relation, shown, claims, tallies);
         let lacking = shown.column_lacking_in(&app[relation]).map(|column| column.name.clone());
         let is_filtered = app.is_sliced(relation) && Cut::of(app, relation).slices_a_tally();
-        let filtered_as = is_filtered.then(|| app.clone());
-        Self { state: ViewState::default(), view, losers: Vec::new(), lacking, filtered_as }
+        let source = (is_filtered || app.follows_calendar(relation)).then(|| app.clone());
+        Self { state: ViewState::default(), view, losers: Vec::new(), lacking, source }
     }
 
     pub fn read(&self, relation: RelationId) -> Option<Rows<'_>> {

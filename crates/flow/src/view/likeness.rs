@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use super::{cut::Cut, factors::Factors, shape::key_of};
 use crate::{
-    App, Expr, Holder, Plan, RelationId, Row, Value,
+    App, Expr, Holder, Key, Plan, RelationId, Row, Value,
     operators::{GatePlan, Limit},
 };
 
@@ -56,7 +56,8 @@ impl Likeness {
     pub fn signature(&self, carrier: usize, row: &[Value], holder: &Holder) -> Row {
         let Compared { columns, limits, .. } = &self.carriers[carrier];
         let is_reached = |CountedLimit { tally, key, limit }: &CountedLimit| {
-            let count = Limit::count(holder.level(*tally, &Expr::eval_key(key, row)));
+            let key = Key::new(key.iter().map(|part| part.on(holder.calendar()).eval(row)));
+            let count = Limit::count(holder.level(*tally, &key));
             limit.threshold(row).map_or(Value::Null, |threshold| (count >= threshold).into())
         };
         let values = columns.iter().map(|&column| row[column].clone());

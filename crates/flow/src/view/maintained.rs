@@ -180,6 +180,7 @@ impl Maintained {
         tallies: &mut Tallies,
     ) -> Self {
         let plans = || views.iter().flat_map(|(_, factors, _)| &factors.plans);
+        let calendar = tallies.calendar();
         let mut compiler = Compiler::new(app, tallies, purpose);
         compiler.claims = claims;
         let carriers = cut.iter().flat_map(|cut| &cut.carriers);
@@ -190,7 +191,7 @@ impl Maintained {
                 scans.entry(id).or_insert_with(|| compiler.source(Arc::new(Plan::Scan(id))));
             }
         }
-        let sinks = plans().map(|plan| compiler.rows(plan)).collect();
+        let sinks = plans().map(|plan| compiler.rows(&plan.on(calendar))).collect();
         let graph = compiler.finish();
         let (mut layouts, mut outputs) = (BTreeMap::new(), Vec::new());
         for (view, Factors { plans, layout }, key_len) in views {

@@ -165,7 +165,7 @@ impl Publication {
                 send(&mut self.delta.bounds, rise.tally, &rise.key, rise.after);
             }
             self.bounds
-                .iter()
+                .iter_mut()
                 .for_each(|bounds| bounds.level_rose(rise, tallies, &mut self.delta.bounds));
         }
     }

@@ -100,6 +100,11 @@ impl ViewState {
         require(self.bounds.keys().all(fits), "it has a level that the view does not read")
     }
 
+    /// Drops the bounds of closed days. It is no operation of the lattice.
+    pub(crate) fn forget_bounds(&mut self, is_closed: impl Fn(RelationId, &Key) -> bool) {
+        self.bounds.retain(|(tally, key), _| !is_closed(*tally, key));
+    }
+
     /// Says whether the derivation was there. It is no operation of the lattice.
     pub(crate) fn remove(&mut self, carrier: usize, derivation: &Derivation) -> bool {
         let was_there = self.carriers.get_mut(carrier).is_some_and(|all| all.remove(derivation));

@@ -49,12 +49,14 @@ impl<'a> Search<'a> {
             _ if self.is_spent() => vec![],
             Plan::Scan(variable) => self.scan(*variable, wanted),
             Plan::Map { input, columns } => {
+                let columns = &self.dated(columns);
                 let paths = self.paths(input, &passed_down(wanted, |at| columns[at].as_column()));
                 let paths = paths.into_iter().take_while(|_| self.spend_values(columns.len()));
                 paths.map(|path| path.map(|row| Expr::eval_row(columns, row))).collect()
             }
             Plan::Filter { input, condition } => {
-                let paths = self.paths(input, &self.narrowed(wanted, condition));
+                let paths = self
+                    .paths(input, &self.narrowed(wanted, &condition.on(self.replica.calendar())));
                 let (on_claims, others): (Vec<_>, Vec<_>) =
                     condition.conjuncts().into_iter().partition(|it| it.reads_claims());
                 let mut paths = self.test_each(paths, plan, others.into_iter().cloned(), true);
@@ -131,12 +133,13 @@ impl<'a> Search<'a> {
             true => (sides[0], sides[1], of_left, of_right),
             false => (sides[1], sides[0], of_right, of_left),
         };
+        let calendar = self.replica.calendar();
         let partners = |row: &Row| {
             let mut wanted = of_second.clone();
             for (left, right) in on {
                 let (known, sought) = if starts_left { (left, right) } else { (right, left) };
                 if let Some(column) = sought.as_column() {
-                    wanted.entry(column).or_insert_with(|| known.eval(row));
+                    wanted.entry(column).or_insert_with(|| known.on(calendar).eval(row));
                 }
             }
             wanted
@@ -159,7 +162,8 @@ impl<'a> Search<'a> {
         conditions: impl Iterator<Item = Expr>,
         thorough: bool,
     ) -> Vec<Path<'a>> {
-        let conditions = Vec::from_iter(conditions.map(Rc::new));
+        let conditions =
+            Vec::from_iter(conditions.map(|it| Rc::new(it.on(self.replica.calendar()))));
         let price = FACT_VALUES * conditions.len();
         let paths = paths.into_iter().take_while(|_| self.spend_values(price));
         paths.map(|path| path.test(plan, &conditions, thorough)).collect()
@@ -190,9 +194,8 @@ impl<'a> Search<'a> {
 
     fn look_up(&mut self, path: Path<'a>, tally: RelationId, key: &[Expr]) -> Option<Path<'a>> {
         let Some(row) = &path.row else { return Some(path) };
-        let key = Expr::eval_key(key, row);
-        let kind = self.replica.app()[tally].tally_kind().expect("only tallies are looked up");
-        let value = kind.value(self.replica.level(tally, &key));
+        let key = Expr::eval_key(&self.dated(key), row);
+        let value = self.replica.look_up(tally, &key);
         let end = Path::to(Row::new([value.clone()]), Fact::Reads(tally, key, value));
         self.follow(&path, end, |row, value| Row::concat(row, value))
     }
@@ -206,6 +209,10 @@ impl<'a> Search<'a> {
     ) -> Option<Path<'a>> {
         let size = |path: &Path| path.facts.len() + path.row.as_ref().map_or(0, |row| row.len());
         self.spend_values(size(start) + size(&end)).then(|| start.followed_by(end, combine))
+    }
+
+    fn dated(&self, expressions: &[Expr]) -> Vec<Expr> {
+        expressions.iter().map(|it| it.on(self.replica.calendar())).collect()
     }
 
     fn spend_values(&mut self, values: usize) -> bool {

@@ -28,7 +28,11 @@ pub struct Queries {
     pub aliases: usize,
     /// Whether a `WHERE` may read claims. SQLite needs their values in their place.
     pub has_claims: bool,
+    /// Whether an integer may be [`DAY_NUMBER`].
+    pub has_date: bool,
 }
+
+pub const DAY_NUMBER: &str = "(CURRENT_DATE - DATE '1970-01-01')";
 
 type Columns = [(String, Type)];
 
@@ -40,7 +44,14 @@ impl Queries {
             sql: relation.name.clone(),
             columns: relation.columns.iter().map(|c| (c.name.clone(), c.ty)).collect(),
         });
-        Self { rng, relations: relations.collect(), budget: 0, aliases: 0, has_claims: false }
+        Self {
+            rng,
+            relations: relations.collect(),
+            budget: 0,
+            aliases: 0,
+            has_claims: false,
+            has_date: false,
+        }
     }
 
     pub fn query(&mut self) -> Source {
@@ -280,6 +291,9 @@ impl Queries {
 
     fn expr(&mut self, ty: Type, columns: &Columns, depth: usize) -> String {
         if depth == 0 || self.chance(0.15) {
+            if self.has_date && ty == Int && self.chance(0.15) {
+                return DAY_NUMBER.into();
+            }
             let fitting: Vec<_> = columns.iter().filter(|(_, other)| *other == ty).collect();
             return match fitting.choose(&mut self.rng) {
                 Some((name, _)) if self.chance(0.92) => name.clone(),

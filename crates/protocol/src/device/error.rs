@@ -27,6 +27,17 @@ pub enum DeviceError {
         "`{0}` has export = 'only', so no edge or device holds it; read it where it is exported to"
     )]
     OnlyExported(String),
+    /// The key is of a day that the tally no longer keeps.
+    #[error(
+        "that day of `{0}` is closed, so its values are no longer held; only an export has them"
+    )]
+    DayClosed(String),
+    /// An edge was asked for a tally that is declared `LOCAL`.
+    #[error("`{0}` is local: each device has its own, which no edge can read or write")]
+    Local(String),
+    /// No time zone is so far from UTC.
+    #[error("{0} minutes is no offset from UTC; give one from -1080 to 1080")]
+    NoSuchOffset(i32),
     /// The key does not suit the tally.
     #[error("this is no key of `{0}`: give each key column a value of its type, 512 bytes in all")]
     WrongKey(String),

@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use driftwood_flow::RelationId;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, carried, own_levels::OwnLevel};
+use super::{Device, carried, local_levels, own_levels::OwnLevel};
 use crate::{
     Check, Epoch, OpenError, Storage, SyncReply,
     download::Subscriptions,
@@ -143,6 +143,7 @@ impl Device {
             OwnLevel::rebuild(disk, &self.app, &unsafe_totals)?;
         }
         OwnLevel::restore(disk, &self.app, self.subscriptions.holder_mut())?;
+        local_levels::restore(disk, self.subscriptions.holder_mut())?;
         self.losses.resets += 1;
         Ok(())
     }

@@ -13,9 +13,11 @@
 mod allowance;
 mod carried;
 mod claims;
+mod days;
 mod error;
 mod gaps;
 mod homing;
+mod local_levels;
 mod losses;
 mod outbox;
 mod own_levels;

@@ -8,8 +8,8 @@ use driftwood_flow::{
 use driftwood_lattice::{Lattice, Level};
 
 use super::{
-    DeviceError, Stage, Status, WriteId, allowance, losses::Losses, own_levels::OwnLevel,
-    record::DeviceRecord, salvage::note_subscription, tokens::SavedTokens,
+    DeviceError, Stage, Status, WriteId, allowance, days::Clock, local_levels, losses::Losses,
+    own_levels::OwnLevel, record::DeviceRecord, salvage::note_subscription, tokens::SavedTokens,
     unreflected::UnreflectedLedgers, writes::Writes,
 };
 use crate::{
@@ -26,6 +26,7 @@ pub struct Device {
     pub(super) record: DeviceRecord,
     pub(super) subscriptions: Subscriptions,
     pub(super) losses: Losses,
+    pub(super) clock: Clock,
     pub(super) unreflected: UnreflectedLedgers,
     pub(super) tokens: SavedTokens,
     /// The next sync offers every waiting write, since the token or the SQL file may have changed.
@@ -79,6 +80,7 @@ impl Device {
         let stored = DeviceRecord::load(disk, &app, identity.subject())?;
         let mut subscriptions = Subscriptions::open(app.clone(), &identity.claims, disk)?;
         OwnLevel::restore(disk, &app, subscriptions.holder_mut())?;
+        local_levels::restore(disk, subscriptions.holder_mut())?;
         subscriptions.holder_mut().step();
 
         let carries_on = start.vouched && stored.is_some();
@@ -95,13 +97,14 @@ impl Device {
             record,
             subscriptions,
             losses: Losses::load(disk)?,
+            clock: Clock::load(disk)?,
             unreflected: UnreflectedLedgers::load(disk)?,
             entropy: start.entropy,
             changes: Vec::new(),
         })
     }
 
-    /// Makes all of `writes`, or none. Later ones see earlier ones.
+    /// Makes all of `writes`, or none. Later ones see earlier ones. Those to local tallies get no id.
     pub fn write(
         &mut self,
         disk: &mut dyn Storage,
@@ -115,6 +118,10 @@ impl Device {
             let check = checks.entry(tally).or_insert_with(|| self.write_check(tally));
             if check.as_ref().is_some_and(|check| !check.allows(&key)) {
                 return Err(DeviceError::AgainstPolicy(name()));
+            }
+            let is_local = self.app[tally].is_local();
+            if is_local && self.holder().has_closed(tally, &key) {
+                return Err(DeviceError::DayClosed(name()));
             }
             let level = levels.get(&(tally, key.clone())).copied();
             let level = level.unwrap_or_else(|| self.holder().level(tally, &key));
@@ -132,17 +139,25 @@ impl Device {
             if !allowance::fits_alone(&self.app, &update, limits) {
                 return Err(DeviceError::OverLimit(name()));
             }
-            updates.push(update);
+            updates.extend((!is_local).then_some(update));
         }
+        let is_change = !levels.is_empty();
         if !updates.is_empty() {
             let apps = [&*self.app, self.subscriptions.followed()];
             let writes = Writes::of_call(updates, apps, &self.identity.role);
             let saved = self.record.outbox.saved;
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
             self.tokens.note_write(disk, &self.identity, saved);
-            levels.retain(|&(tally, _), _| self.app[tally].is_live());
+        }
+        if is_change {
+            levels.retain(|(tally, key), _| {
+                self.app[*tally].is_live() && !self.holder().has_closed(*tally, key)
+            });
             for ((tally, key), level) in levels {
-                OwnLevel::new(level).save(disk, tally, &key);
+                match self.app[tally].is_local() {
+                    true => local_levels::save(disk, tally, &key, level),
+                    false => OwnLevel::new(level).save(disk, tally, &key),
+                }
                 self.subscriptions.holder_mut().raise(tally, &key, level);
             }
             self.conclude(disk);
@@ -150,13 +165,16 @@ impl Device {
         Ok(WriteId(self.record.outbox.saved))
     }
 
-    /// Holds `relation` from now on. Each sync brings it up to date.
+    /// Holds `relation` from now on. Each sync brings it up to date. A local tally is always held.
     pub fn subscribe(
         &mut self,
         disk: &mut dyn Storage,
         relation: RelationId,
     ) -> Result<(), DeviceError> {
         DeviceError::unless_live(&self.app[relation])?;
+        if self.app[relation].is_local() {
+            return Ok(());
+        }
         if ![&self.app, self.subscriptions.followed()]
             .iter()
             .any(|app| app.may_read(&self.identity.role, relation))
@@ -262,6 +280,7 @@ impl Device {
 
     /// Ends every call that changes anything.
     pub(super) fn conclude(&mut self, disk: &mut dyn Storage) {
+        self.follow_calendar(disk);
         self.record.save(disk);
         self.tokens.sweep(disk, &self.record.outbox);
         self.changes.extend(self.subscriptions.holder_mut().step().changes);

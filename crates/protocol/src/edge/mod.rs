@@ -7,6 +7,7 @@
 mod amendments;
 mod catch_up;
 mod clients;
+mod days;
 mod disk_incarnations;
 mod dispatch;
 mod durability;

@@ -228,6 +228,24 @@ pub unsafe extern "C" fn driftwood_set_token(
     call(|| given(device)?.set_token(unsafe { text(token) }?))
 }
 
+/// What `CURRENT_DATE` gives on this device. Use it in the keys of daily tallies. There is nothing to free.
+#[unsafe(no_mangle)]
+pub extern "C" fn driftwood_today(
+    device: Option<&Device>,
+    date: Option<&mut MaybeUninit<DriftwoodValue>>,
+) -> DriftwoodResult {
+    call(|| given(device)?.today().map(|today| put(date, (&today).into())))
+}
+
+/// Has its days begin at the midnight of a zone so many minutes east of UTC, across launches too.
+#[unsafe(no_mangle)]
+pub extern "C" fn driftwood_set_utc_offset(
+    device: Option<&Device>,
+    minutes: i32,
+) -> DriftwoodResult {
+    call(|| given(device)?.set_utc_offset(minutes))
+}
+
 /// Replaces the edges' URLs, until the device is closed.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn driftwood_set_edges(

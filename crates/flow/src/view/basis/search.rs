@@ -272,10 +272,19 @@ impl Search<'_> {
         for lookup in cut.lookups {
             // Bounds set alarms, so they are given a copy of the levels.
             let (mut levels, mut added) = (Tallies::new(self.app), Batch::default());
+            let mut on_any_day = BTreeSet::new();
             for derivation in &carriers[lookup.carrier] {
-                let key = Expr::eval_key(&lookup.key, &derivation.row);
+                let key = lookup.key_of(&derivation.row);
+                on_any_day.extend(lookup.is_daily.then(|| key.clone()));
                 levels.raise(lookup.tally, &key, self.replica.level(lookup.tally, &key));
                 added.push(derivation.clone(), Sign::Added);
+            }
+            let daily = self.replica.tallies().get(lookup.tally).filter(|_| !on_any_day.is_empty());
+            for (key, level) in daily.into_iter().flat_map(|it| it.levels_from(&[])) {
+                self.spend(VISIT_BYTES)?;
+                if key.on_any_day().is_some_and(|key| on_any_day.contains(&key)) {
+                    levels.raise(lookup.tally, key, level);
+                }
             }
             Bounds::new(lookup, &mut levels).derivations_changed(&added, &mut levels, &mut outbox);
         }

@@ -134,6 +134,7 @@ impl Naive<'_> {
                 unknown => unknown,
             },
             Expr::Binary(op, a, b) => self.binary(*op, self.value(a, row), self.value(b, row)),
+            Expr::Today => unreachable!("no random graph has a date"),
             Expr::Claim(_) | Expr::InQuery(..) => unreachable!("no random graph is sliced"),
             Expr::Call(function, arguments) => match (function, &self.values(arguments, row)[..]) {
                 (Function::NullIf, [a, b]) if a == b => Value::Null,

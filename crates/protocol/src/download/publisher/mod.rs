@@ -216,15 +216,15 @@ impl Publisher {
         self.replica.large_published_join(view)
     }
 
-    /// Follows `app` from now on. A feed whose edition stays is kept as it is, and so are all the
+    /// Follows `app` from now on. A feed that is sent alike is kept as it is, and so are all the
     /// cursors into it. It keeps the levels of every tally in `vocabulary`.
     pub fn upgrade(&mut self, app: Arc<App>, vocabulary: &App) {
         self.step();
         let old = self.replica.app().clone();
-        let is_outdated = |&id: &RelationId, _: &mut Feed| !app.has_edition(old.edition(id));
+        let is_outdated = |&id: &RelationId, _: &mut Feed| !app.publishes_alike(&old, id);
         let dropped = self.feeds.extract_if(.., is_outdated);
         self.dropped_tick = dropped.fold(self.dropped_tick, |tick, (_, feed)| tick.max(feed.tick));
-        self.drop_slice_feeds(|view| !app.has_edition(old.edition(view)));
+        self.drop_slice_feeds(|view| !app.publishes_alike(&old, view));
         let outdated =
             self.packs.extract_if(.., |_, it| !app.has_edition(it.checkpoints.edition()));
         self.outdated.extend(outdated.map(|(_, packs)| packs.checkpoints));

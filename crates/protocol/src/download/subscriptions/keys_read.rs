@@ -28,6 +28,8 @@ impl<'a> KeysRead<'a> {
     }
 
     pub fn contains(&self, place: &(RelationId, Key)) -> bool {
-        self.looked_up.contains(place) || self.shape.scans(self.claims, place.0, &place.1)
+        self.looked_up.contains(place)
+            || place.1.on_any_day().is_some_and(|key| self.looked_up.contains(&(place.0, key)))
+            || self.shape.scans(self.claims, place.0, &place.1)
     }
 }

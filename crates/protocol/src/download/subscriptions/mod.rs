@@ -2,6 +2,7 @@
 
 mod archive;
 mod basis;
+mod days;
 mod inquiry;
 mod keys_read;
 mod migration;
@@ -70,6 +71,7 @@ impl Subscriptions {
             version.transpose().map_err(|_| OpenError::Damaged("version"))?;
         let (mut holder, mut each) = (Holder::new(app.clone()), BTreeMap::new());
         holder.set_claims(claims);
+        holder.set_calendar(days::load(disk)?);
         let followed = version.as_ref().map_or(&app, |version| &version.app);
         for (archive, download_state) in Archive::list(disk)? {
             let relation = archive.relation();

@@ -292,6 +292,9 @@ impl OpenSync {
         self.declined.iter().for_each(|it| reply.receipts[it.upload].safe = false);
         let downloads = self.downloads.iter().filter(|_| has_lists);
         let (app, lacks_file) = (version.app.clone(), self.version > version.id());
+        // The device's later file may have the same edition, with limits that these bounds do not suit.
+        reply.may_be_stale |=
+            lacks_file && downloads.clone().any(|it| app.has_stacked_gates(it.relation));
         let takes_removals = self.relay.takes_part();
         let answer = |download: &download::Request| {
             let safe = &mut state.edits.safe;

@@ -158,6 +158,9 @@ fn sort(
         if app.may_write(&caller.role, variable).is_none() {
             return Err(Refusal::MayNotWrite(relation.name.clone()));
         }
+        if relation.is_local() {
+            return Err(Refusal::Invalid(DeviceError::Local(relation.name.clone()).to_string()));
+        }
         let check = (checks.entry(variable))
             .or_insert_with(|| app.write_check(&caller.role, &caller.claims, variable));
         if let Some(check) = check {

@@ -148,13 +148,15 @@ impl SliceFeed {
         // Between two steps, the index may have rows that the feed does not.
         let bounds = |id| self.rows.get(id as usize).map_or(&[][..], Row::bounds);
         let members = slices.members(claims);
-        let slots = distinct(members.iter().flat_map(|it| bounds(it.id)).copied().collect());
+        let slots = members.iter().flat_map(|it| bounds(it.id));
+        let slots = distinct(slots.flat_map(|&slot| self.bounds.with_days(slot)).collect());
         move |place| self.bounds.find(place).is_some_and(|it| slots.binary_search(&it).is_ok())
     }
 
     /// The slots of the bounds of the slice with these rows. Some may repeat.
     fn bounds_of(&self, ids: impl Iterator<Item = u32>, asked: Asked) -> impl Iterator<Item = u32> {
-        let looked_up = ids.flat_map(|id| self.rows[id as usize].bounds()).copied();
+        let looked_up = ids.flat_map(|id| self.rows[id as usize].bounds());
+        let looked_up = looked_up.flat_map(|&slot| self.bounds.with_days(slot));
         let scanned = asked.slices.scanned_keys(asked.claims).into_iter();
         looked_up.chain(scanned.filter_map(|place| self.bounds.find(&place)))
     }

@@ -19,6 +19,8 @@ pub(super) struct Bounds {
     /// because every sync reads them.
     digests: Vec<u64>,
     records: Vec<Bound>,
+    /// For the slot of a key [on any day](Key::on_any_day), those of its days.
+    days: HashMap<u32, SmallVec<[u32; 4]>>,
 }
 
 #[derive(Default)]
@@ -48,8 +50,18 @@ impl Bounds {
         self.slots.get(place).copied()
     }
 
+    /// What a row that looks up `slot` is sent.
+    #[inline]
+    pub fn with_days(&self, slot: u32) -> impl Iterator<Item = u32> {
+        std::iter::once(slot).chain(self.days.get(&slot).into_iter().flatten().copied())
+    }
+
     pub fn raise(&mut self, place: &(RelationId, Key), level: Level, codebook: &mut Codebook) {
         let slot = self.slot(place.clone()) as usize;
+        if let Some(any_day) = place.1.on_any_day().and_then(|key| self.find(&(place.0, key))) {
+            let days = self.days.entry(any_day).or_default();
+            days.extend((!days.contains(&(slot as u32))).then_some(slot as u32));
+        }
         let level = level.joined(&self.records[slot].level);
         let digest = |level: Level| {
             xxh3_64(&postcard::to_stdvec(&(place, level)).expect("a bound serializes"))

@@ -1,5 +1,6 @@
 package driftwood
 
+import java.time.LocalDate
 import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.NonCancellable
 import kotlinx.coroutines.flow.Flow
@@ -97,6 +98,12 @@ class Device private constructor(private val native: NativeDevice) : AutoCloseab
 
     /** Replaces the token, until the device is closed. It must name the same subject. */
     suspend fun setToken(token: String) = onDisk { setToken(token) }
+
+    /** What `CURRENT_DATE` gives on this device. Use it in the keys of daily tallies. */
+    suspend fun today(): LocalDate = onDisk { today().toPlain() as LocalDate }
+
+    /** Has its days begin at the midnight of a zone so many minutes east of UTC, across launches too. */
+    suspend fun setUtcOffset(minutes: Int) = onDisk { setUtcOffset(minutes) }
 
     /** Replaces the edges' URLs, until the device is closed. */
     fun setEdges(edges: List<String>) = native.setEdges(edges)
