@@ -41,6 +41,8 @@ One run of `imported_rows_leave_under_an_owner…`, in a test build on a crowded
 A phone that carries every edit asks nothing. Nor does one whose edge has heard from every other that the edits have arrived. An edge of a large cluster cannot hear that, so phones there gather until a bulk edit has settled.
 To go by calm alone would miss an import in the seconds before a split is noticed. One question may look at 64 MB, and its bytes and work are charged to the subject's account for relays.
 
+With six real edges, `faults/independent/crossing` passed at the first try on seeds 930508 to 930510, which had all failed before.
+
 ## Found on the way
 
 - The first version showed a download and then gathered. A link that dropped in between left rows that no edge could judge. The last piece now waits in memory, and one of over 32 KB is staged first, so that a drop does not cost it.
