@@ -19,7 +19,7 @@ pub struct ExportSource {
     pub revision: u64,
     /// The URL of each edge that has not retired, by seat.
     pub edges: BTreeMap<u16, String>,
-    /// The SQL file in force, and any that was applied apart from it.
+    /// The SQL file in force, and then any that was applied apart from it.
     pub files: Vec<String>,
 }
 
@@ -47,7 +47,8 @@ fn worst(survey: &ClusterStatus) -> ExportBacklog {
 
 pub(super) fn note(survey: &ClusterStatus) -> Option<String> {
     let ExportBacklog { updates, bytes, waited_s } = worst(survey);
-    (bytes > 0).then(|| {
+    // Writes to other tallies leave a few bytes each.
+    (updates > 0 || waited_s >= OVERDUE_S).then(|| {
         format!(
             "Updates that wait for the exporter, at the edge with the most: {updates}, in {:.1} MB. \
              The oldest has waited {waited_s} s.",
@@ -58,4 +59,26 @@ pub(super) fn note(survey: &ClusterStatus) -> Option<String> {
 
 pub(super) fn is_overdue(survey: &ClusterStatus) -> bool {
     worst(survey).waited_s >= OVERDUE_S
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::Layout;
+
+    use super::*;
+    use crate::{Digest, EdgeReport, EdgeStatus};
+
+    #[test]
+    fn status_tells_of_a_backlog_and_fails_only_once_it_is_overdue() {
+        for (waited_s, is_ok) in [(OVERDUE_S - 1, true), (OVERDUE_S, false)] {
+            let export = ExportBacklog { updates: 70, bytes: 2_500_000, waited_s };
+            let digest = Digest { name: "ads".into(), rows: 0, digest: String::new() };
+            let answer =
+                Ok((EdgeStatus { export, caught_up: true, ..EdgeStatus::default() }, vec![digest]));
+            let edges = vec![EdgeReport::new(0, String::new(), answer)];
+            let status = ClusterStatus::new(edges, &Layout::for_edges(1));
+            assert_eq!(status.ok, is_ok, "{:?}", status.shortfall);
+            assert!(status.notes[0].contains("70, in 2.5 MB"), "{:?}", status.notes);
+        }
+    }
 }

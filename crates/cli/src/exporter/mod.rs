@@ -18,7 +18,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use driftwood_client::{Client, api::ExportSource};
+use driftwood_client::{
+    Client, Error,
+    api::{ErrorCode, ExportSource},
+};
 use driftwood_flow::App;
 use driftwood_protocol::export::{Destination, ExportError};
 use serde_json::json;
@@ -84,8 +87,7 @@ pub fn run(options: &Options, connection: &Connection) -> Result<()> {
 }
 
 fn export(options: &Options, connection: &Connection) -> Result<()> {
-    let client = Client::new(&connection.access.administrator()?)?;
-    let source = client.with_patience(connection.patience).export_source()?;
+    let source = first_source(connection)?;
     let has_exports = |sql: &String| App::from_sql(sql).map_or(true, |app| app.has_exports());
     anyhow::ensure!(
         source.files.iter().any(has_exports),
@@ -129,6 +131,21 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
     }
 }
 
+/// Asks any edge, but for those of a release that has no export, as some are during an upgrade.
+fn first_source(connection: &Connection) -> Result<ExportSource> {
+    let profile = connection.access.administrator()?;
+    for seat in profile.seats() {
+        match Client::starting_at(&profile, seat)?
+            .with_patience(connection.patience)
+            .export_source()
+        {
+            Err(Error::Refused { code: ErrorCode::NotFound, .. }) => {}
+            answer => return Ok(answer?),
+        }
+    }
+    anyhow::bail!("the edges run a release that has no export; upgrade them")
+}
+
 impl Exporter<'_> {
     /// Once this has succeeded, the edges may drop the pages.
     fn take(&mut self, fetched: &mut [Fetched]) -> Result<()> {
@@ -146,9 +163,7 @@ impl Exporter<'_> {
         }
         let pages = Vec::from_iter(fetched.iter().filter(|it| !it.is_claim).map(|it| &it.page));
         // An edge may know of later commits, as another exporter's. Only the database can tell.
-        if pages.iter().any(|page| !page.is_empty() || self.destination.check(page).is_err())
-            || self.sink.lacks_a_table(&self.vocabulary)
-        {
+        if pages.iter().any(|page| !page.is_empty() || self.destination.check(page).is_err()) {
             let commit = self.sink.commit(&self.vocabulary, &pages)?;
             self.destination = commit.destination;
             self.exported += commit.updates;
@@ -167,13 +182,17 @@ impl Exporter<'_> {
     }
 
     /// Follows new SQL files, and edges that have come, gone or moved.
-    fn learn(&mut self, ExportSource { revision, edges, files, .. }: ExportSource) -> Result<()> {
+    fn learn(
+        &mut self,
+        ExportSource { revision, edges, files, cluster }: ExportSource,
+    ) -> Result<()> {
+        anyhow::ensure!(cluster == self.sink.cluster, "another cluster now has these addresses");
         for sql in files {
             if let Entry::Vacant(unknown) = self.files.entry(sql) {
                 let app = App::from_sql(unknown.key()).context(
                     "the cluster's SQL file needs a later release of `driftwood` than this one",
                 )?;
-                unknown.insert(app);
+                self.sink.make_tables(unknown.insert(app))?;
                 self.vocabulary = App::vocabulary(self.files.values(), []);
             }
         }

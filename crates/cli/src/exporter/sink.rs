@@ -1,13 +1,13 @@
 //! The destination's side of a round, whichever database it is.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fmt, thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
-use driftwood_flow::{App, Key, Relation, Value};
+use driftwood_flow::{App, Key, Relation, RelationId, Value};
 use driftwood_protocol::export::{Destination, Page, Round, WriterKey};
 use serde::{Deserialize, Serialize};
 
@@ -40,16 +40,43 @@ pub trait Transaction {
 struct State {
     cluster: u64,
     destination: Destination,
-    /// The tables that are the export's. One that is dropped is not made again, since it would be short.
-    tables: BTreeSet<String>,
+    /// Each tally's table. One that is dropped is not made again, since it would be short.
+    tables: BTreeMap<RelationId, String>,
+}
+
+impl State {
+    /// The tally under the name of its table, which is made if the tally is new.
+    fn table(
+        &mut self,
+        app: &App,
+        id: RelationId,
+        transaction: &mut dyn Transaction,
+    ) -> Result<Relation> {
+        let mut tally = app[id].clone();
+        if let Some(name) = self.tables.get(&id) {
+            tally.name.clone_from(name);
+            return Ok(tally);
+        }
+        // Files that were applied apart may give two tallies one name, and SQLite ignores case.
+        if self.tables.values().any(|name| name.eq_ignore_ascii_case(&tally.name)) {
+            tally.name = format!("{:.54}_{:08x}", tally.name, id.0);
+        }
+        ensure!(
+            transaction.prepare_table(&tally)?,
+            "its table `{}` has rows that are not the export's; rename or empty that table",
+            tally.name
+        );
+        self.tables.insert(id, tally.name.clone());
+        Ok(tally)
+    }
 }
 
 pub struct Sink {
     database: Box<dyn Database>,
-    cluster: u64,
+    pub cluster: u64,
     /// For how long a transaction is tried again. `None` for ever.
     patience: Option<Duration>,
-    tables: BTreeSet<String>,
+    tables: BTreeMap<RelationId, String>,
 }
 
 pub struct Commit {
@@ -66,7 +93,7 @@ impl Sink {
             ensure!(!to.contains("://"), "--to takes a postgres:// URL, or a folder");
             Box::new(Folder::new(to.as_ref()))
         };
-        Ok(Self { database, cluster, patience, tables: BTreeSet::new() })
+        Ok(Self { database, cluster, patience, tables: BTreeMap::new() })
     }
 
     pub fn destination(&mut self) -> Result<Destination> {
@@ -80,26 +107,26 @@ impl Sink {
         })
     }
 
-    pub fn lacks_a_table(&self, app: &App) -> bool {
-        app.relations().any(|(_, it)| it.is_exported() && !self.tables.contains(&it.name))
+    /// Makes a table for each exported tally that has none.
+    pub fn make_tables(&mut self, app: &App) -> Result<()> {
+        let exported = app.relations().filter(|(_, it)| it.is_exported()).map(|(id, _)| id);
+        let new = Vec::from_iter(exported.filter(|id| !self.tables.contains_key(id)));
+        if new.is_empty() {
+            return Ok(());
+        }
+        self.transact(|state, it| new.iter().try_for_each(|&id| state.table(app, id, it).map(drop)))
     }
 
     /// Adds what is new in `pages`. If a commit's outcome is unknown, to repeat it adds nothing twice.
     pub fn commit(&mut self, app: &App, pages: &[&Page]) -> Result<Commit> {
         self.transact(|state, transaction| {
             let round = Round::new(state.destination, pages.iter().copied())?;
-            for (_, tally) in app.relations().filter(|(_, it)| it.is_exported()) {
-                ensure!(
-                    !state.tables.insert(tally.name.clone()) || transaction.prepare_table(tally)?,
-                    "its table `{}` has rows that are not the export's; rename or empty that table",
-                    tally.name
-                );
-            }
             let marks = transaction.marks(&Vec::from_iter(round.writers().map(|it| &it[..])))?;
             let additions = round.sum(app, &marks)?;
             for (&tally, rows) in &additions.rows {
-                let failure = || format!("cannot add to its table `{}`", app[tally].name);
-                transaction.merge(&app[tally], rows).with_context(failure)?;
+                let table = state.table(app, tally, transaction)?;
+                let failure = || format!("cannot add to its table `{}`", table.name);
+                transaction.merge(&table, rows).with_context(failure)?;
             }
             let marks = additions.marks.iter().map(|(writer, mark)| (&writer[..], &mark[..]));
             transaction.set_marks(&Vec::from_iter(marks))?;
@@ -142,7 +169,7 @@ impl Sink {
             let stored = transaction.state()?.map(|json| serde_json::from_str(&json)).transpose();
             let destination = Destination { id: rand::random(), generation: 0, commits: 0 };
             let mut state = (stored.context("its table `driftwood_export` is damaged")?)
-                .unwrap_or(State { cluster, destination, tables: BTreeSet::new() });
+                .unwrap_or(State { cluster, destination, tables: BTreeMap::new() });
             ensure!(
                 state.cluster == cluster,
                 "it has the export of another cluster; give each cluster a destination of its own"

@@ -171,6 +171,56 @@ fn what_waits_for_the_exporter_outlives_every_disk_if_they_go_one_by_one() {
 }
 
 #[test]
+fn after_a_restore_the_table_keeps_what_it_had_and_gains_what_the_backup_held() {
+    let (mut edges, desk, mut client) = edges(3);
+    let (mut due, rng) = (Bills::new(), &mut StdRng::seed_from_u64(4));
+    let cluster = format!("--cluster {}", edges.folder.path().display());
+    bill(&mut client, &mut due, rng);
+    until(|| client.status().unwrap().export, |export| export.updates == 5);
+    desk.run(&format!("backup saved {cluster}"));
+    // The second time, the backup's spools and a later write have been exported already.
+    for new_updates in [10, 5] {
+        for seat in 0..3 {
+            edges.stop_edge(seat);
+            fs::remove_dir_all(edges.folder.data_path(seat)).unwrap();
+        }
+        desk.run(&format!("restore saved --all {cluster}"));
+        (0..3).for_each(|seat| edges.start_edge(seat));
+        desk.run("status --wait 60 --profile operator.toml");
+        client.forget_read_tokens();
+        bill(&mut client, &mut due, rng);
+        assert_eq!(desk.json(&once("out"))["updates"], new_updates);
+        assert_eq!(bills_in_folder(&desk, "out"), due);
+    }
+}
+
+#[test]
+fn a_running_exporter_follows_a_new_file_and_keeps_tallies_with_like_names_apart() {
+    let desk = Desk::new(APP);
+    let _cluster = desk.up(1);
+    desk.run("export --to out --once");
+    let _exporter = desk.start("export --to out");
+    desk.run("write add billing 1,a");
+    eventually(|| bills_in_folder(&desk, "out").len() == 1);
+    let more = r#"CREATE TABLE "Billing" (id BIGINT PRIMARY KEY, n COUNTER) WITH (export = 'only');
+        GRANT ALL ON "Billing" TO phone;"#;
+    fs::write(desk.path("app.sql"), [APP, more].concat()).unwrap();
+    desk.run("apply app.sql");
+    desk.run("token somebody --role phone --save phone.toml");
+    desk.run("device phone init app.sql --profile phone.toml");
+    desk.run("device phone add Billing 7 7 7");
+    desk.fails("device phone get Billing 7", "export = 'only'");
+    desk.fails("device phone subscribe Billing", "export = 'only'");
+    desk.run("device phone sync");
+
+    let id = driftwood::App::from_sql(&[APP, more].concat()).unwrap().find("Billing").unwrap();
+    let sqlite = rusqlite::Connection::open(desk.path("out/export.sqlite")).unwrap();
+    let select = format!("SELECT n FROM Billing_{:08x} WHERE id = 7", id.0);
+    until(|| sqlite.query_row(&select, [], |row| row.get(0)).ok(), |count| *count == Some(3));
+    assert_eq!(bills_in_folder(&desk, "out"), Bills::from([((1, "a".into()), 1)]));
+}
+
+#[test]
 fn a_destination_that_would_lack_some_writes_is_refused() {
     let (_edges, desk, mut client) = edges(3);
     let (mut due, rng) = (Bills::new(), &mut StdRng::seed_from_u64(3));

@@ -1,5 +1,7 @@
 //! The routes that `driftwood export --to` speaks.
 
+use std::cmp::Reverse;
+
 use axum::{Extension, Json, body::Body, extract::State};
 use bytes::Bytes;
 use driftwood_protocol::{Caller, Refusal, Request, Response, Stage, export::DrainRequest};
@@ -29,11 +31,13 @@ pub(super) async fn source(
     let charter = service.charter.borrow().clone();
     let edges =
         charter.roster.iter().filter(|it| charter.layout.stage(it.0) != Some(Stage::Retired));
+    let mut versions = Vec::from_iter(charter.versions.standing());
+    versions.sort_by_key(|version| Reverse(version.id()));
     Ok(Json(ExportSource {
         cluster: service.cluster,
         revision: charter.revision(),
         edges: edges.map(|(edge, member)| (edge.0, format!("https://{}", member.client))).collect(),
-        files: charter.versions.standing().map(|it| it.app.source().to_owned()).collect(),
+        files: versions.iter().map(|it| it.app.source().to_owned()).collect(),
     }))
 }
 
