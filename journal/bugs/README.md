@@ -68,7 +68,8 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Keepers that had counted different bodies under one stamp differed for good](keepers-with-different-bodies.md)
 - [One phone could add keys at every edge at once, and every edge kept them all](keys-at-every-edge.md)
 - [Large batches that add nothing were nearly free, and could fill a cut-off keeper](large-batches-that-add-nothing.md)
-- [Partly open: keepers misjudged a total that the count had passed, in both directions](judging-a-passed-total.md)
+- [Keepers misjudged a total that the count had passed, in both directions](judging-a-passed-total.md)
+- [Under a total of several ledgers, adds were wrongly called safe](contested-totals.md)
 - [One large row kept a whole view from phones](large-computed-row.md)
 - [A table of large rows could not be watched, and a stream's feed was never dropped](large-rows-in-streams.md)
 - [A list was called current though an edit was held up several edges away](late-edit-called-current.md)

@@ -1,4 +1,6 @@
-# Partly open: keepers misjudged a total that the count had passed, in both directions
+# Keepers misjudged a total that the count had passed, in both directions
+
+**Overturned in part:** [phones now wait for a total that seems early, and what was open is fixed](contested-totals.md).
 
 [An independent check](../exact-counts-check.md#are-the-limits-true) found, by reading, two ways in which an add under a lost total is called safe. We scripted each beside its twin within the guarantee (`scripts/passing.rs`).
 Both were real. The twins also showed adds put in doubt with only two disks lost, which no sweep had met.

@@ -84,6 +84,8 @@ pub(crate) enum Space {
     Checkpoints = 20,
     /// The totals heard since those in `Tree` were stored.
     Heard = 21,
+    /// The totals of several ledgers that late updates must not explain.
+    Contests = 29,
     /// The bounds that an edge's own readers see, beyond its totals.
     Overlay = 30,
     /// The writers of the adds in those bounds.

@@ -393,6 +393,7 @@ impl CatchUp {
             state.ledgers.keep_summary(*ledger, summary, &mut state.tree, io);
         }
         answer.ledgers.iter().for_each(|a| state.ledgers.adopt(from, a, &mut state.tree, io));
+        state.ledgers.hear_proofs(&answer.proofs, &mut state.tree.cells, io.disk);
         if let Some(disk_incarnations) = &answer.disk_incarnations {
             state.roll_call.on_disk_incarnations(from, disk_incarnations, true, io);
             if self.is_founding && state.roll_call.has_a_predecessor() {
@@ -518,12 +519,15 @@ pub(super) fn answer(
             carried,
             next_carried,
             summaries: Vec::new(),
+            proofs: Vec::new(),
         };
         // Totals come with the last page of batches. Ahead of those they would look lost, and the
         // asker would hold back the rest of its backlog.
         if answer.next_carried.is_none() {
             let State { ledgers, tree, .. } = state;
             ledgers.show_all(tree);
+            ledgers.give_evidence(tree);
+            answer.proofs = ledgers.proofs_for(from);
             answer.totals = tree.differences(&ask.totals);
             answer.bounds = Bounds::beyond_tree(ledgers, tree);
             answer.ledgers = ledgers.answer(from, &ask.ledgers, tree, io);

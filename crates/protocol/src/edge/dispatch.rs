@@ -120,7 +120,7 @@ impl Edge {
             self.confirm_version(disk);
         }
         let is_understood = self.understands(&envelope);
-        let Envelope { message, resting, .. } = envelope;
+        let Envelope { message, resting, evidence, .. } = envelope;
         // What an earlier run had may have gone with its disk. And a retired edge takes no batch.
         if resting.as_ref().is_some_and(|it| it.run != self.links.run() || self.is_retired()) {
             *self.counts.events.entry("totals_without_their_batches_dropped").or_default() += 1;
@@ -141,6 +141,8 @@ impl Edge {
         if let Some(resting) = resting {
             ledgers.bear_totals(from, &resting.enclosed, tree, io)?;
         }
+        tree.hear_evidence(message.totals(self.identity.seat, &tree.shape), &evidence);
+        ledgers.note_contests(tree);
         match message {
             Message::Hello(hello) => {
                 let is_first = io.links.hear_hello(from, &hello, now);
@@ -222,15 +224,14 @@ impl Edge {
             Message::SpoolPage(page) => ledgers.on_spool_page(from, &page, io),
             Message::OrphanedTotals(question) => ledgers.on_orphans(from, &question, tree, io),
             Message::Evidence(answer) => ledgers.on_evidence(from, &answer, tree, io),
-            Message::Report(report) => self.reports.on_report(from, &report, tree, io),
+            Message::Report(report) => {
+                self.reports.on_report(from, &report, !evidence.is_empty(), tree, io)
+            }
             Message::Compare(_) if io.links.is_sending(from, Topic::Totals) => {}
             Message::Compare(theirs) => {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))
             }
-            Message::Totals(totals) => {
-                tree.hear(&totals, io.disk);
-                ledgers.note_totals_compared();
-            }
+            Message::Totals(totals) => tree.hear(&totals, io.disk),
             Message::WantCounted(batch, theirs) => {
                 clients::reach::on_want_counted(from, batch, &theirs, &mut self.state, io)
             }

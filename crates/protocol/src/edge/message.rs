@@ -13,7 +13,7 @@ use super::{
     incarnation_history::Forebears,
     ledger::{
         Accounts, FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position,
-        Summary, SummaryAsk, SummaryPage,
+        Proof, Summary, SummaryAsk, SummaryPage,
     },
     links::{Places, Session, Silent},
     outage::Progress,
@@ -22,10 +22,10 @@ use super::{
     repair::RepairMessage,
     roll_call::CallStage,
     spool::{SpoolAsk, SpoolPage},
-    tree::{Buckets, Entries, Node, Report, Watch},
+    tree::{Buckets, Entries, Evidence, Node, Report, Shape, Watch},
 };
 use crate::{
-    Charter, LedgerId,
+    Charter, EdgeId, LedgerId,
     batch::{Batch, BatchId},
 };
 
@@ -40,6 +40,8 @@ pub(super) struct Envelope {
     pub message: Message,
     pub places: Places,
     pub resting: Option<Resting>,
+    /// For the [totals](Message::totals) that include late updates.
+    pub evidence: Vec<Evidence>,
 }
 
 /// Says that a message's totals count batches which are not known to be on three disks, but are on the receiver's.
@@ -260,6 +262,8 @@ pub(super) struct Answer {
     /// Where the next page begins, if there is one.
     pub next_carried: Option<BatchId>,
     pub summaries: Vec<(LedgerId, Summary)>,
+    /// For a mate, so that a roll call gathers evidence which rests on copies shown to several keepers.
+    pub proofs: Vec<Proof>,
 }
 
 #[derive(Debug)]
@@ -344,6 +348,27 @@ impl Message {
             Self::Gathered(_) => Some(Topic::Gathered),
             Self::SpoolPage(page) => Some(Topic::Spool(page.ledger)),
             _ => None,
+        }
+    }
+
+    /// The totals in it that its `receiver` merges into the tree.
+    pub fn totals(&self, receiver: EdgeId, shape: &Shape) -> Vec<(Node, &Entries)> {
+        match self {
+            Self::Report(Report { node, entries, .. })
+            | Self::KeepTotals(_, node, entries)
+            | Self::Lookup(LookupMessage::Answer { totals: Some((node, entries)), .. }) => {
+                vec![(*node, entries)]
+            }
+            Self::Totals(totals)
+            | Self::Counted(_, totals)
+            | Self::Answer(Answer { totals, .. }) => {
+                totals.iter().map(|(node, entries)| (*node, entries)).collect()
+            }
+            Self::Have(_, holdings) => {
+                holdings.iter().filter_map(|it| it.totals_at(receiver, shape)).collect()
+            }
+            Self::OrphanedTotals(question) => question.totals().collect(),
+            _ => Vec::new(),
         }
     }
 

@@ -83,10 +83,6 @@ struct StoredRollCall {
 }
 
 impl CallStage {
-    pub fn has_completed_any(self) -> bool {
-        self.completed > 0
-    }
-
     /// Differs between edges that have disk incarnations to swap.
     fn promoted_epoch(self) -> Epoch {
         Epoch(self.epoch.0 ^ self.promotions)

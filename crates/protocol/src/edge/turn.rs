@@ -227,11 +227,12 @@ impl Edge {
     fn save_shown(&mut self, turn: &mut Turn) {
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let extent = self.state.extent();
-        let State { ledgers, views, edits, incarnation_history, .. } = &mut self.state;
+        let State { ledgers, tree, views, edits, incarnation_history, .. } = &mut self.state;
         edits.safe.save(io.disk);
         incarnation_history.save(extent, io.disk);
         views.save(edits, ledgers, io.disk);
-        ledgers.release_totals(io);
+        tree.save_contests(io.disk);
+        ledgers.release_totals(tree, io);
     }
 
     fn is_cut_off(&self, now: Millis) -> bool {

@@ -6,6 +6,7 @@ mod barrier;
 mod catching_up;
 mod changes;
 mod confirmed;
+mod contests;
 mod counts;
 mod dice;
 mod excuses;

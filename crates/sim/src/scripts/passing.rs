@@ -20,7 +20,7 @@ impl World {
 
 /// A read token has just brought A a total of 5 for the first two ledgers together. A has no report of
 /// that add, and knows of no lost disk. Gives the three edges that have it, and the routes to them.
-fn with_a_total_ahead_of_its_report() -> Result<(World, Vec<EdgeId>, Vec<Route>)> {
+pub(super) fn with_a_total_ahead_of_its_report() -> Result<(World, Vec<EdgeId>, Vec<Route>)> {
     // The first two ledgers have a parent, and the third's keepers hold only that.
     let mut world = settled_with(9, Tuning { fan_out: 2, ..Tuning::default() })?;
     let routes = world.cut_off(&[A, B, C, F]);
@@ -29,7 +29,7 @@ fn with_a_total_ahead_of_its_report() -> Result<(World, Vec<EdgeId>, Vec<Route>)
     let holders = [vec![D, E], world.carriers()].concat();
     let issuer = (6..9).map(EdgeId).find(|it| !holders.contains(it)).context("all stand in")?;
     let token = world.token_of_a_read(issuer)?;
-    // While totals change they are not compared, which would have them suspected at once.
+    // While totals change they are not compared, which would bring this one to A's mates.
     let write = world.tally_write((relation("impressions"), 1, TallyOp::Add(1)));
     world.write_at(A, write, false);
     world.network.mend(&routes);
@@ -416,22 +416,4 @@ fn a_third_copy_explains_only_its_own_updates_and_only_once() -> Result<()> {
         assert_eq!((world.visit(&[C; 6])?, world.impressions()?), (Stage::InDoubt, vec![12; 6]));
     }
     Ok(())
-}
-
-#[test]
-#[should_panic(expected = "each add explains the total for the other")]
-fn known_issue_adds_in_two_ledgers_explain_a_lost_total_for_each_other() {
-    let story = || {
-        let (mut world, holders, _) = with_a_total_ahead_of_its_report()?;
-        holders.iter().for_each(|&edge| world.wipe(edge));
-        let token = world.token_of_a_read(A)?;
-        world.request(F, Request::Reach(token))?;
-        world.run_for(12_000)?;
-        assert_eq!(world.add_and_visit(7, &[A])?, Stage::Saved);
-        let told = world.add_and_wait(F, 7)?;
-        anyhow::Ok((told, world.visit(&[A, A])?, world.read_level(A, "impressions")?))
-    };
-    let (told, stage, count) = story().unwrap();
-    assert_eq!(count, 14, "the script has gone astray");
-    assert!(told != Told::Safe || stage < Stage::Safe, "each add explains the total for the other");
 }

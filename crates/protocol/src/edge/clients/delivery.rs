@@ -238,7 +238,7 @@ impl Delivery {
 }
 
 impl KeepersTotals {
-    fn send_if_due(&mut self, id: BatchId, state: &State, io: &mut Io) {
+    fn send_if_due(&mut self, id: BatchId, state: &mut State, io: &mut Io) {
         if io.now < self.send_at {
             return;
         }
@@ -259,7 +259,9 @@ impl KeepersTotals {
             io.note("totals_sent_to_member");
             let message = Message::KeepTotals(id, self.node, self.entries.clone());
             // As a rule they passed the barrier at the keeper, and need not wait for this edge's own ledgers.
-            match state.ledgers.has_heard_exposed(id.ledger) {
+            // But evidence is attached only there.
+            let has_evidence = !state.tree.evidence_for([(self.node, &self.entries)]).is_empty();
+            match state.ledgers.has_heard_exposed(id.ledger) || has_evidence {
                 true => io.links.send_totals(member, message),
                 false => io.send(member, message),
             }

@@ -23,6 +23,7 @@ use window::Window;
 
 use super::{
     message::{Arrived, Envelope, Hello, Message, Piece, Resting, Topic},
+    tree::Evidence,
     tuning::{REQUEST_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
     wire,
 };
@@ -84,6 +85,7 @@ struct Peer {
 struct Withheld {
     to: EdgeId,
     message: Message,
+    evidence: Vec<Evidence>,
     barrier: u64,
     since: Millis,
 }
@@ -268,7 +270,7 @@ impl Links {
     }
 
     pub fn send(&mut self, to: EdgeId, message: Message, now: Millis) {
-        self.send_resting(to, message, None, now);
+        self.send_resting(to, message, None, Vec::new(), now);
     }
 
     fn send_resting(
@@ -276,6 +278,7 @@ impl Links {
         to: EdgeId,
         message: Message,
         resting: Option<Resting>,
+        evidence: Vec<Evidence>,
         now: Millis,
     ) {
         let (topic, whole_bytes) = match message {
@@ -289,7 +292,7 @@ impl Links {
         let window = &mut self.peers.entry(to).or_default().window;
         let places = window.places();
         let (run, era, features) = (self.run, self.era, wire::features());
-        let bytes = Envelope { run, era, features, places, message, resting }.encode();
+        let bytes = Envelope { run, era, features, places, message, resting, evidence }.encode();
         match topic {
             Some(topic) if bytes.len() > whole_bytes => self.parcels.park(to, topic, bytes),
             _ => {
@@ -343,11 +346,13 @@ impl Links {
         &mut self,
         barrier: u64,
         now: Millis,
+        mut evidence_for: impl FnMut(EdgeId, &Message) -> Vec<Evidence>,
         mut clear: impl FnMut(&Self, EdgeId, u64, Millis) -> Clearance,
     ) {
         let counted = self.counted.drain(..);
         self.withheld.extend(counted.map(|(to, message)| Withheld {
             to,
+            evidence: evidence_for(to, &message),
             message,
             barrier,
             since: now,
@@ -355,13 +360,16 @@ impl Links {
         for held in std::mem::take(&mut self.withheld) {
             let waited_ms = now - held.since;
             match clear(self, held.to, held.barrier, waited_ms) {
-                Clearance::Free => self.send(held.to, held.message, now),
+                Clearance::Free => {
+                    self.send_resting(held.to, held.message, None, held.evidence, now)
+                }
                 Clearance::RestingOnReceiver(enclosed) => {
                     if let Some(run) = self.peers.get(&held.to).and_then(|peer| peer.run) {
                         self.send_resting(
                             held.to,
                             held.message,
                             Some(Resting { run, enclosed }),
+                            held.evidence,
                             now,
                         );
                     }

@@ -10,6 +10,7 @@
 
 mod ages;
 mod cells;
+mod contests;
 mod entries;
 mod floor;
 mod numbers;
@@ -24,6 +25,8 @@ mod wire;
 use std::{collections::BTreeMap, sync::Arc};
 
 pub(super) use cells::{Cells, Slot};
+use contests::Contests;
+pub(super) use contests::Evidence;
 use driftwood_flow::{App, Combine};
 pub(crate) use entries::Entries;
 use overlay::Overlay;
@@ -63,6 +66,7 @@ pub(super) struct Tree {
     /// The slots at which the root or the overlay has risen since the last `take_risen`.
     risen: SlotSet,
     overlay: Overlay,
+    contests: Contests,
     floor: Counts,
     saving: Saving,
 }
@@ -81,6 +85,7 @@ impl Tree {
             shape: Shape::new(layout, tuning.fan_out),
             floor: floor::load(&mut cells, disk)?,
             overlay: Overlay::open(&mut cells, disk)?,
+            contests: Contests::default(),
             cells,
             places: BTreeMap::new(),
             nodes: Vec::new(),
@@ -97,6 +102,7 @@ impl Tree {
         };
         tree.lay_out(me);
         tree.overlay.slots().for_each(|slot| tree.risen.insert(slot));
+        tree.load_contests(disk)?;
         tree.load(disk).map(|()| tree)
     }
 
@@ -136,6 +142,8 @@ impl Tree {
         (self.floor, self.saving.is_floor_ahead) = Default::default();
         Self::erase(disk);
         self.save(disk);
+        self.reshape_contests(me);
+        self.save_contests(disk);
         // A bound may have counted beside a total that is now in the same node.
         for (slot, before) in shown {
             if self.shown_at(slot) < before {
@@ -159,6 +167,7 @@ impl Tree {
     }
 
     /// Merges another edge's totals at the next [`Self::settle`], or once every sibling has some.
+    /// They must have come without [`Evidence`].
     pub fn hear_later(&mut self, node: Node, entries: Entries, disk: &mut dyn Storage) {
         let place = self.places.get(&node).filter(|_| !entries.is_empty());
         self.waiting.extend(place.map(|&place| (place, entries)));
@@ -172,6 +181,10 @@ impl Tree {
         let mut waiting = std::mem::take(&mut self.waiting);
         // Children of one parent follow each other, and find its sums in the cache.
         waiting.sort_by_key(|&(place, _)| place);
+        for (place, entries) in &waiting {
+            // A contest may have begun while they waited.
+            self.hear_evidence([(self.node_at(*place), entries)], &[]);
+        }
         self.merge_all(&waiting, disk);
     }
 
@@ -303,10 +316,7 @@ impl Tree {
 
     /// The digests of each node that `peer` holds too.
     pub fn describe(&mut self, peer: EdgeId) -> Vec<(Node, Buckets)> {
-        self.shared_with(peer)
-            .into_iter()
-            .map(|node| (node, self.digests(node).0.clone()))
-            .collect()
+        self.shared_with(peer).into_iter().map(|node| (node, self.digests_to_ask(node))).collect()
     }
 
     /// What an edge that described itself so may lack.

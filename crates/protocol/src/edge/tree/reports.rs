@@ -53,7 +53,7 @@ pub(in crate::edge) struct Report {
     pub(super) up_to: u32,
     /// On the watcher's clock: the totals are [no older](super::ages) than this.
     pub(super) as_of: Millis,
-    pub(super) entries: Entries,
+    pub entries: Entries,
 }
 
 #[derive(Default)]
@@ -88,7 +88,7 @@ impl Reports {
             *up_to = 0;
         }
         let has = match *up_to {
-            0 => Has::Totals(tree.digests(node).0.clone()),
+            0 => Has::Totals(tree.digests_to_ask(node)),
             tick => Has::UpTo(tick),
         };
         Watch { node, session, has, sent_at: now }
@@ -161,8 +161,18 @@ impl Reports {
         self.watchers.insert((from, node), watcher);
     }
 
-    pub fn on_report(&mut self, from: EdgeId, report: &Report, tree: &mut Tree, io: &mut Io) {
-        tree.hear_later(report.node, report.entries.clone(), io.disk);
+    pub fn on_report(
+        &mut self,
+        from: EdgeId,
+        report: &Report,
+        has_evidence: bool,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        match has_evidence {
+            true => tree.hear(&[(report.node, report.entries.clone())], io.disk),
+            false => tree.hear_later(report.node, report.entries.clone(), io.disk),
+        }
         if let Some((session, up_to)) = self.watching.get_mut(&report.node)
             && [report.session, io.links.session(from)] == [*session; 2]
             && report.after <= *up_to

@@ -144,7 +144,7 @@ impl Tree {
 
     /// Takes all that was heard off `disk`.
     pub fn erase(disk: &mut dyn Storage) {
-        for space in [Space::Tree, Space::Heard, Space::Floor] {
+        for space in [Space::Tree, Space::Heard, Space::Floor, Space::Contests] {
             disk.delete_prefix(&space.key(&[]));
         }
     }

@@ -30,6 +30,11 @@ impl Buckets {
     fn of(fingerprint: u64) -> usize {
         fingerprint as usize % Self::COUNT
     }
+
+    /// Makes the digest of a cell's bucket differ from any peer's.
+    pub(super) fn spoil(&mut self, fingerprint: u64) {
+        self.0[Self::of(fingerprint)] = u64::MAX;
+    }
 }
 
 impl Totals {
@@ -64,6 +69,14 @@ impl Totals {
             (self.last_changed_at, self.digests, self.is_unsaved) = (tick, None, true);
         }
         has_risen
+    }
+
+    /// Has the total at `slot` count as changed at `tick`.
+    pub fn touch(&mut self, slot: Slot, tick: u32) {
+        if self.followed_from.is_some() {
+            *self.changed_at.entry(slot) = tick;
+        }
+        self.last_changed_at = tick;
     }
 
     /// Notes when each total changes, after the tick that is `now`.

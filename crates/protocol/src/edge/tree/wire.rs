@@ -2,13 +2,14 @@
 
 use driftwood_wire::edge::{self as proto, watch};
 
-use super::{Buckets, Entries, Node, Report, Scope, Watch, reports::Has};
+use super::{Buckets, Entries, Evidence, Node, Report, Scope, Watch, reports::Has};
 use crate::{
     WireError,
     wire::{Wire, fields},
 };
 
 fields!(Report => proto::Report { node, session, after, up_to, as_of, entries: opaque });
+fields!(Evidence => proto::SubtreeEvidence { subtree, node, totals: opaque, evidence: opaque, is_lost });
 fields!(Watch => proto::Watch { node, session, sent_at, has });
 fields!((Node, Entries) => proto::NodeTotals { node, totals: opaque });
 fields!((Node, Buckets) => proto::NodeDigests { node, digests: needed });

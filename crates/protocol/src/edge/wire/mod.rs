@@ -47,6 +47,7 @@ impl Envelope {
             received: self.places.received,
             features: self.features.0,
             resting: write(&self.resting),
+            subtree_evidence: write(&self.evidence),
             message: write(&self.message),
         };
         let mut bytes = Vec::with_capacity(1 + proto.encoded_len());
@@ -61,13 +62,23 @@ impl Envelope {
         let proto = proto::Envelope::decode(body).or(Err(WireError::Malformed))?;
         // prost skips unknown fields without a word, and what is left is then shorter.
         let has_unknown_fields = proto.encoded_len() < body_bytes;
-        let proto::Envelope { run, era, sent, received, features, resting, message } = proto;
+        let proto::Envelope {
+            run,
+            era,
+            sent,
+            received,
+            features,
+            resting,
+            subtree_evidence,
+            message,
+        } = proto;
         let message = match read(message) {
             Err(WireError::Unknown) => Message::Unknown,
             known => known?,
         };
         let (places, features) = (Places { sent, received }, Features(features));
-        let envelope = Self { run, era, features, message, places, resting: read(resting)? };
+        let (resting, evidence) = (read(resting)?, read(subtree_evidence)?);
+        let envelope = Self { run, era, features, message, places, resting, evidence };
         Ok(Decoded { envelope, has_unknown_fields })
     }
 }

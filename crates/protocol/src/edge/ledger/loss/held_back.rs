@@ -13,7 +13,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::orphans::Suspicion;
+use super::orphans::{OrphanedTotal, Suspicion};
 use crate::{
     LedgerId, OpenError, Run, Storage, Updates, WriterId,
     batch::{Batch, BatchId},
@@ -38,8 +38,18 @@ pub(in crate::edge::ledger) struct HeldBack {
 struct Hold {
     /// How many of its updates come before the first of them.
     after: u64,
-    /// For the node and slot of each orphaned total, the place of the last update that it would hide.
-    under: BTreeMap<Node, Vec<(Slot, u64)>>,
+    under: BTreeMap<Node, Vec<Cover>>,
+}
+
+/// What the orphaned total of one cell would hide.
+#[derive(Clone, Copy)]
+struct Cover {
+    slot: Slot,
+    /// The place of the last such update.
+    last: u64,
+    /// Higher totals were heard only later. The updates do not wait for those, or a steady flow of
+    /// read tokens could hold them for good.
+    total: u64,
 }
 
 /// A [`Hold`] on disk.
@@ -70,9 +80,15 @@ impl Hold {
     fn pack(&mut self, cells: &mut Cells) -> StoredHold {
         let under = Vec::from_iter(self.under.iter_mut().map(|(&node, lasts)| {
             // Of several batches under one orphaned total, only the last matters.
-            lasts.sort_by_key(|&(slot, last)| (slot, Reverse(last)));
-            lasts.dedup_by_key(|&mut (slot, _)| slot);
-            let offsets = lasts.iter().map(|&(slot, last)| (slot, last - self.after));
+            lasts.sort_by_key(|it| (it.slot, Reverse(it.last)));
+            lasts.dedup_by(|earlier, last| {
+                let is_same = earlier.slot == last.slot;
+                if is_same {
+                    last.total = last.total.max(earlier.total);
+                }
+                is_same
+            });
+            let offsets = lasts.iter().map(|it| (it.slot, it.last - self.after));
             (node, cells.entries_of(offsets.collect()))
         }));
         StoredHold { after: self.after, under }
@@ -81,8 +97,11 @@ impl Hold {
     fn add(&mut self, stored: &StoredHold, cells: &mut Cells) {
         self.after = self.after.min(stored.after);
         for (node, lasts) in &stored.under {
-            let lasts =
-                cells.resolve(lasts).map(|(slot, it)| (slot, stored.after.saturating_add(it)));
+            let lasts = cells.resolve(lasts).map(|(slot, it)| Cover {
+                slot,
+                last: stored.after.saturating_add(it),
+                total: u64::MAX,
+            });
             self.under.entry(*node).or_default().extend(lasts);
         }
     }
@@ -171,9 +190,12 @@ impl Book {
         for (node, above) in above_by_node {
             let mut lasts = Vec::new();
             for (slot, last) in last_writes_under(id, updates, slice, above) {
-                match self.orphans.get((slot, node)).map(|it| it.suspicion) {
-                    Some(Suspicion::Lost) => last_lost = last_lost.max(Some(last)),
-                    _ => lasts.push((slot, last)),
+                let Some(orphan) = self.orphans.get((slot, node)) else { continue };
+                // At the leaf, a higher total takes the place of one that is still unexplained.
+                let total = if node.level() == 0 { u64::MAX } else { orphan.highest() };
+                match orphan.suspicion {
+                    Suspicion::Lost => last_lost = last_lost.max(Some(last)),
+                    _ => lasts.push(Cover { slot, last, total }),
                 }
             }
             if !lasts.is_empty() {
@@ -206,13 +228,17 @@ impl Book {
         disk: &mut dyn Storage,
     ) -> (bool, Vec<Hidden>) {
         let (mut has_let_go, mut hidden) = (false, Vec::new());
-        let suspicions = self.orphans.suspicions();
+        let orphans = self.orphans.by_node();
         self.held_back.holds.retain(|&writer, hold| {
             let mut last_lost = None;
             hold.under.retain(|node, lasts| {
-                let at_node = suspicions.get(node);
-                lasts.retain(|&(slot, last)| {
-                    let suspicion = at_node.and_then(|it| it.get(slot));
+                let at_node = orphans.get(node);
+                lasts.retain(|&Cover { slot, last, total }| {
+                    let orphan = at_node.and_then(|it| it.get(slot));
+                    let may_hide = |it: &&OrphanedTotal| {
+                        it.suspicion == Suspicion::Lost || it.lowest() <= total
+                    };
+                    let suspicion = orphan.filter(may_hide).map(|it| it.suspicion);
                     if suspicion == Some(Suspicion::Lost) {
                         last_lost = last_lost.max(Some(last));
                     }

@@ -13,7 +13,8 @@
 //! New updates may take the count past the total meanwhile, just as the missing ones would. So a total is
 //! explained only once the count reaches it without the [unproven](super::unproven) updates. Each keeper's
 //! count without those is its *evidence*, and the keepers take the best: whichever of them published the
-//! total has had that much ever since, unless it has lost its disk.
+//! total has had that much ever since, unless it has lost its disk. A total of several ledgers needs the
+//! evidence of each, which the tree sums once that total is [contested](Tree::contest).
 //!
 //! Invariant: no update is put in doubt unless a disk that had counted the total is gone.
 //! Cost: a pass over the totals whenever another edge has raised one of this edge's own nodes, and one
@@ -64,9 +65,6 @@ pub(in crate::edge::ledger) struct OrphanedTotals {
     review_at: Millis,
     /// The passes over all the totals in this turn, for metrics.
     passes: usize,
-    /// At the last turn no disk was known to be lost, or a roll call had brought this edge the totals
-    /// of those that were. No totals have been compared since.
-    is_trusting: bool,
     search: Option<Search>,
     /// The mates have yet to be told of an orphaned total, or asked about one that the count has
     /// passed.
@@ -95,7 +93,8 @@ struct UnprovenSum {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::edge::ledger) enum Suspicion {
-    /// For so many more rounds it is taken to have overtaken the reports of the nodes below it.
+    /// For so many more rounds it is taken to have overtaken the reports of the nodes below it, and sets
+    /// off no search. It holds back updates all the same.
     Overtaking(u8),
     Suspected,
     /// The present search began after it was heard.
@@ -138,6 +137,12 @@ pub(in crate::edge) struct Accounts {
     pub(in crate::edge::ledger) proofs: Vec<Proof>,
 }
 
+impl Accounts {
+    pub fn totals(&self) -> impl Iterator<Item = (Node, &Entries)> {
+        self.accounts.iter().map(|it| (it.node, &it.totals))
+    }
+}
+
 /// A book's orphaned totals on disk: those at each node that are lost, or else still open.
 #[derive(Serialize, Deserialize)]
 struct StoredOrphans {
@@ -178,8 +183,9 @@ impl OrphanedTotal {
         Self { total, left, suspicion, unproven: Vec::new(), vouched: 0, answered: Vec::new() }
     }
 
+    /// Whether the mates are told of it. A new total above the leaf first waits for this round's reports.
     fn is_open(&self) -> bool {
-        matches!(self.suspicion, Suspicion::Suspected | Suspicion::Sought)
+        !matches!(self.suspicion, Suspicion::Overtaking(OVERTAKING_ROUNDS) | Suspicion::Lost)
     }
 
     /// One that only seems early is found again after a restart, unless late updates have passed it.
@@ -188,8 +194,13 @@ impl OrphanedTotal {
     }
 
     /// The lowest total that is still to be explained. Evidence for it holds for the higher ones too.
-    fn lowest(&self) -> u64 {
+    pub fn lowest(&self) -> u64 {
         self.unproven.first().map_or(self.total, |it| it.total.min(self.total))
+    }
+
+    /// The highest total that is still to be explained.
+    pub fn highest(&self) -> u64 {
+        self.unproven.last().map_or(self.total, |it| it.total.max(self.total))
     }
 
     /// How much of the ledger's `count` may be in `total`.
@@ -248,15 +259,15 @@ impl OrphanedTotals {
         covers
     }
 
-    /// The orphaned totals at `slot`.
-    pub fn totals_at(&self, slot: Slot) -> impl Iterator<Item = (Place, u64)> {
-        let orphans = self.all.range((slot, LedgerId(0).into())..);
-        orphans.take_while(move |(place, _)| place.0 == slot).map(|(&place, it)| (place, it.total))
+    /// Whether there is an orphaned total at `place`, and `total` may yet be explained there.
+    pub fn is_undecided(&self, place: Place, total: u64) -> bool {
+        self.get(place).is_some_and(|it| it.suspicion != Suspicion::Lost || it.total < total)
     }
 
-    /// Whether there is an orphaned total at `place` that may yet be explained.
-    pub fn is_undecided(&self, place: Place) -> bool {
-        self.get(place).is_some_and(|it| it.suspicion != Suspicion::Lost)
+    /// How much of the ledger's `count` may be in the `total` at `place`, as far as this keeper knows.
+    fn evidence(&self, place: Place, total: u64, count: u64) -> u64 {
+        let passed = self.passed.get(&place).filter(|it| total <= it.total);
+        passed.or(self.get(place)).map_or(count, |it| it.evidence(total, count))
     }
 
     /// Whether the updates that are late for `total` still matter.
@@ -266,8 +277,8 @@ impl OrphanedTotals {
 
     /// An `amount` has been counted that is late for `total`.
     pub fn add_unproven(&mut self, place: Place, total: u64, amount: u64) {
-        let orphan = self.all.get_mut(&place).filter(|it| it.suspicion != Suspicion::Lost);
-        let Some(orphan) = orphan else { return };
+        let is_undecided = self.is_undecided(place, total);
+        let Some(orphan) = self.all.get_mut(&place).filter(|_| is_undecided) else { return };
         if !orphan.is_stored() {
             (self.is_unsaved, self.review_at) = (true, 0);
         }
@@ -288,11 +299,11 @@ impl OrphanedTotals {
         }
     }
 
-    /// The suspicion of each orphaned total, by node and slot. It is for millions of lookups.
-    pub fn suspicions(&self) -> BTreeMap<Node, Vector<Option<Suspicion>>> {
+    /// Each orphaned total, by node and slot. It is for millions of lookups.
+    pub fn by_node(&self) -> BTreeMap<Node, Vector<Option<&OrphanedTotal>>> {
         let mut by_node = BTreeMap::<_, Vector<_>>::new();
         for (&(slot, node), orphan) in &self.all {
-            *by_node.entry(node).or_default().entry(slot) = Some(orphan.suspicion);
+            *by_node.entry(node).or_default().entry(slot) = Some(orphan);
         }
         by_node
     }
@@ -304,11 +315,14 @@ impl OrphanedTotals {
     }
 
     /// Brings the orphaned total at `place` up to the `counts`, and drops it if they settle it.
-    fn drop_if_over(&mut self, place: Place, counts: Counts) {
+    fn drop_if_over(&mut self, place: Place, counts: Counts, tree: &Tree) {
         let Some(orphan) = self.all.get_mut(&place) else { return };
         let (left, was_stored) = (orphan.total.saturating_sub(counts.of_node), orphan.is_stored());
         self.has_news |= std::mem::replace(&mut orphan.left, left) > 0 && left == 0;
-        while orphan.unproven.first().is_some_and(|it| orphan.is_explained(it.total, counts)) {
+        while let Some(&UnprovenSum { total, .. }) = orphan.unproven.first()
+            && orphan.is_explained(total, counts)
+            && !tree.is_contested(place.0, place.1, total)
+        {
             orphan.unproven.remove(0);
             self.is_unsaved = true;
             orphan.answered.clear();
@@ -340,16 +354,13 @@ impl OrphanedTotals {
             return;
         }
         // A leaf's total has left its keeper only after its batches, as a rule to this one too.
-        let suspicion = if self.is_trusting && !is_leaf {
-            Suspicion::Overtaking(OVERTAKING_ROUNDS)
-        } else {
-            Suspicion::Suspected
-        };
+        let suspicion =
+            if is_leaf { Suspicion::Suspected } else { Suspicion::Overtaking(OVERTAKING_ROUNDS) };
         // All that it has counted so far may be in the total.
         let new =
             OrphanedTotal { vouched: counts.of_ledger, ..OrphanedTotal::new(0, 0, suspicion) };
         let orphan = self.all.entry(place).or_insert(new);
-        (orphan.total, orphan.left) = (total, total - counted);
+        (orphan.total, orphan.left) = (total, total.saturating_sub(counted));
         orphan.suspicion = orphan.suspicion.renewed();
         orphan.answered.clear();
         if orphan.is_stored() {
@@ -379,7 +390,7 @@ impl Book {
             for Item { slot, total, evidence: vouched } in account.resolve(&mut tree.cells) {
                 // A restored disk has the book, and none of the totals that were only heard.
                 if tree.shape.above(self.id).any(|it| it == node)
-                    && total <= tree.total_of(node, slot)
+                    && (total <= tree.total_of(node, slot) || tree.is_contested(slot, node, total))
                 {
                     let left = total.saturating_sub(self.under(node, slot, tree));
                     let orphan =
@@ -435,6 +446,22 @@ impl Book {
         }
     }
 
+    /// At each node that has an orphaned total at `slot`, the highest total that is still to be explained.
+    pub(super) fn unexplained_at(
+        &self,
+        slot: Slot,
+        tree: &Tree,
+    ) -> impl Iterator<Item = (Place, u64)> {
+        let orphans = self.orphans.all.range((slot, LedgerId(0).into())..);
+        orphans.take_while(move |(place, _)| place.0 == slot).map(move |(&place, orphan)| {
+            // Above the leaf, a higher total does not take the place of an open one.
+            let heard = Some(tree.total_of(place.1, slot));
+            let short =
+                heard.filter(|&it| place.1.level() > 0 && tree.sum_under(place.1, slot) < it);
+            (place, orphan.highest().max(short.unwrap_or(0)))
+        })
+    }
+
     /// Must come before it counts a batch, which a total that it has just heard may hide.
     pub(in crate::edge::ledger) fn notice_orphans(&mut self, tree: &mut Tree) {
         if !self.may_fold() {
@@ -460,18 +487,52 @@ impl Book {
             if !nodes.contains(&node) || tree.cells.combine(slot) != Combine::Sum {
                 continue;
             }
-            let counted = self.under(node, slot, tree);
-            let is_unheard = tree.total_of(node, slot) < total;
             // A seal has settled which of the earlier totals survive.
-            if counted < total && !(is_unheard && self.seal.is_some()) {
-                let counts = self.counts(place, tree);
-                self.orphans.note_short(place, node == self.id.into(), counts, total);
-                if is_unheard {
-                    let unheard = self.orphans.unheard.entry(place).or_default();
-                    *unheard = total.max(*unheard);
-                }
+            if tree.total_of(node, slot) < total && self.seal.is_some() {
+                continue;
+            }
+            if self.under(node, slot, tree) < total {
+                self.hear_orphan(place, total, tree);
+            }
+            tree.contest(slot, node, total);
+            self.join_contests(place, tree);
+        }
+    }
+
+    fn hear_orphan(&mut self, place @ (slot, node): Place, total: u64, tree: &Tree) {
+        self.orphans.note_short(place, node == self.id.into(), self.counts(place, tree), total);
+        if tree.total_of(node, slot) < total {
+            let unheard = self.orphans.unheard.entry(place).or_default();
+            *unheard = total.max(*unheard);
+        }
+    }
+
+    /// Takes each contested total at `place` for an orphaned one, even if the count has passed it, so
+    /// that this ledger's new updates are late for it too.
+    fn join_contests(&mut self, place @ (slot, node): Place, tree: &mut Tree) {
+        for total in tree.open_contests(slot, node) {
+            if self.orphans.has_unproven(place, total) {
+                continue;
+            }
+            self.hear_orphan(place, total, tree);
+            if !self.orphans.is_undecided(place, total) {
+                tree.lose_contest(slot, node, total);
+                continue;
+            }
+            self.orphans.add_unproven(place, total, 0);
+            // A lower total may still be newer than the search for a higher one.
+            let orphan = self.orphans.all.get_mut(&place).filter(|it| total < it.total);
+            if let Some(orphan) = orphan.filter(|it| it.suspicion == Suspicion::Sought) {
+                orphan.suspicion = Suspicion::Suspected;
             }
         }
+    }
+
+    /// Tells the tree how much of the ledger's count at `slot` may be in each contested total.
+    fn give_evidence(&self, slot: Slot, tree: &mut Tree) {
+        let count = self.under(self.id.into(), slot, tree);
+        let evidence = |node, total| self.orphans.evidence((slot, node), total, count);
+        tree.raise_evidence(slot, self.id.into(), evidence);
     }
 
     /// Drops the orphaned totals that are explained, and finds new ones.
@@ -487,15 +548,17 @@ impl Book {
     /// The same, for the sums at `slots`.
     fn measure_at(&mut self, slots: &[Slot], tree: &mut Tree) {
         self.show_all(tree);
-        for node in tree.shape.above(self.id) {
+        slots.iter().for_each(|&slot| self.give_evidence(slot, tree));
+        for node in Vec::from_iter(tree.shape.above(self.id)) {
             let is_leaf = node == self.id.into();
             for (&slot, total) in slots.iter().zip(tree.totals_of(node, slots)) {
+                self.join_contests((slot, node), tree);
                 let counted = self.under(node, slot, tree);
                 if counted >= total && self.orphans.get((slot, node)).is_none() {
                     continue;
                 }
                 let counts = self.counts((slot, node), tree);
-                self.orphans.drop_if_over((slot, node), counts);
+                self.orphans.drop_if_over((slot, node), counts, tree);
                 if counted < total {
                     self.orphans.note_short((slot, node), is_leaf, counts, total);
                 }
@@ -505,11 +568,11 @@ impl Book {
 
     /// Counts down the rounds for which orphaned totals are taken to have overtaken reports.
     fn age_orphans(&mut self, is_new_round: bool) {
-        let OrphanedTotals { all, is_trusting, is_unsaved, .. } = &mut self.orphans;
+        let OrphanedTotals { all, is_unsaved, .. } = &mut self.orphans;
         for OrphanedTotal { suspicion, .. } in all.values_mut() {
             if let Suspicion::Overtaking(rounds) = suspicion {
                 *rounds -= u8::from(is_new_round);
-                if *rounds == 0 || !*is_trusting {
+                if *rounds == 0 {
                     (*suspicion, *is_unsaved) = (Suspicion::Suspected, true);
                 }
             }
@@ -606,8 +669,10 @@ impl Book {
             let count = self.under(leaf, slot, tree);
             self.orphans.all.entry((slot, node)).and_modify(|it| {
                 it.vouched = it.evidence(it.lowest(), count).max(it.vouched);
-                (it.suspicion, it.unproven) = (Suspicion::Lost, Vec::new());
+                it.suspicion = Suspicion::Lost;
+                it.unproven.retain(|sum| total < sum.total);
             });
+            tree.lose_contest(slot, node, total);
             let reach = count.saturating_add(left);
             self.note_lost_total(slot, if node == leaf { total } else { reach }, io);
         }
@@ -615,9 +680,22 @@ impl Book {
 }
 
 impl Ledgers {
-    /// Has any orphaned total suspected at once: totals are compared only when they are at rest.
-    pub fn note_totals_compared(&mut self) {
-        self.books.values_mut().for_each(|book| book.orphans.is_trusting = false);
+    /// Has each book look again at the cells whose contests have begun or ended.
+    pub fn note_contests(&mut self, tree: &mut Tree) {
+        for slot in tree.take_contest_news() {
+            for book in self.books.values_mut() {
+                book.orphans.unmeasured.insert(slot);
+                book.orphans.has_news = true;
+            }
+        }
+    }
+
+    /// Brings its ledgers' evidence up to date, for an answer that may end another keeper's search.
+    pub fn give_evidence(&mut self, tree: &mut Tree) {
+        let slots = tree.contested_slots();
+        for book in self.books.values().filter(|it| it.may_fold()) {
+            slots.iter().for_each(|&slot| book.give_evidence(slot, tree));
+        }
     }
 
     /// Looks after each book's orphaned totals.
@@ -629,10 +707,9 @@ impl Ledgers {
         io: &mut Io,
     ) {
         let has_retired = self.layout.edges().count() < self.layout.edge_count().into();
-        // A roll call would have brought this edge every total that was lost before it.
         let has_lost_disks = has_retired || roll_call.disk_incarnations().has_changed();
-        let is_trusting = !has_lost_disks || roll_call.stage().has_completed_any();
         let mut hidden = Vec::new();
+        self.note_contests(tree);
         for book in self.books.values_mut().filter(|book| !book.orphans.unheard.is_empty()) {
             let unheard = by_node(std::mem::take(&mut book.orphans.unheard), &mut tree.cells);
             tree.hear(&unheard, io.disk);
@@ -649,7 +726,6 @@ impl Ledgers {
             let was_searching = book.orphans.search.is_some();
             let is_stale = book.orphans.measured_at != Some(tree.own_hearings);
             let has_changed = book.orphans.has_news || book.orphans.is_unsaved;
-            book.orphans.is_trusting &= is_trusting;
             let is_due = is_stale
                 || has_changed && (is_new_round || book.orphans.review_at <= io.now)
                 || is_new_round && !book.orphans.is_empty();
@@ -661,11 +737,11 @@ impl Ledgers {
                 if !book.orphans.has(Suspicion::Sought) {
                     book.orphans.search = None;
                 }
-                if book.orphans.all.values().all(|it| it.suspicion == Suspicion::Lost) {
+                let mut orphans = book.orphans.all.values();
+                if orphans.all(|it| it.suspicion == Suspicion::Lost && it.unproven.is_empty()) {
                     book.forget_unproven(io.disk);
                 }
             }
-            book.orphans.is_trusting = is_trusting;
             if is_new_round {
                 book.begin_comparison(io);
             }
@@ -696,22 +772,17 @@ impl Ledgers {
     /// A mate is short of some totals, or was.
     pub fn on_orphans(&mut self, mate: EdgeId, question: &Accounts, tree: &mut Tree, io: &mut Io) {
         let ledger = question.ledger;
+        self.hear_proofs(&question.proofs, &mut tree.cells, io.disk);
         let Some(book) = self.books.get_mut(&ledger).filter(|it| it.may_fold()) else { return };
         let totals = question.accounts.iter().map(|it| (it.node, it.totals.clone()));
         tree.hear(&Vec::from_iter(totals), io.disk);
-        for proof in &question.proofs {
-            book.prove(proof.id, &proof.under, &mut tree.cells, io.disk);
-        }
         book.measure(tree);
         let mut accounts = Vec::new();
         for account in &question.accounts {
             let mut items = account.resolve(&mut tree.cells);
             for Item { slot, total, evidence } in &mut items {
-                let (place, count) =
-                    ((*slot, account.node), book.under(ledger.into(), *slot, tree));
-                let passed = book.orphans.passed.get(&place).filter(|it| *total <= it.total);
-                let orphan = passed.or(book.orphans.get(place));
-                *evidence = orphan.map_or(count, |it| it.evidence(*total, count));
+                let count = book.under(ledger.into(), *slot, tree);
+                *evidence = book.orphans.evidence((*slot, account.node), *total, count);
             }
             accounts.push(Account::new(account.node, &items, &mut tree.cells));
         }
@@ -720,11 +791,9 @@ impl Ledgers {
 
     /// The answer to that.
     pub fn on_evidence(&mut self, mate: EdgeId, answer: &Accounts, tree: &mut Tree, io: &mut Io) {
+        self.hear_proofs(&answer.proofs, &mut tree.cells, io.disk);
         let book = self.books.get_mut(&answer.ledger);
         let Some(book) = book.filter(|it| it.mates.contains(&mate)) else { return };
-        for proof in &answer.proofs {
-            book.prove(proof.id, &proof.under, &mut tree.cells, io.disk);
-        }
         for account in &answer.accounts {
             for Item { slot, total, evidence } in account.resolve(&mut tree.cells) {
                 let orphan = book.orphans.all.get_mut(&(slot, account.node));

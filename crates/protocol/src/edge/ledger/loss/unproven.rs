@@ -285,7 +285,7 @@ impl Book {
         let mut is_unproven = false;
         for (place, total) in decode_under(&batch.under, cells) {
             let amount = amounts.get(&place.0).map_or(0, |&&it| it);
-            if amount > 0 && self.orphans.is_undecided(place) {
+            if amount > 0 && self.orphans.is_undecided(place, total) {
                 self.orphans.add_unproven(place, total, amount);
                 is_unproven = true;
             }
@@ -390,7 +390,7 @@ impl Book {
                 marks.covers(id.writer, stamp) && !self.has_counted(id.writer, stamp)
             });
             self.hear_orphans(late.iter().map(|it| (it.place, it.total)), tree);
-            late.retain(|it| self.orphans.is_undecided(it.place));
+            late.retain(|it| self.orphans.is_undecided(it.place, it.total));
             late.iter().for_each(|it| self.orphans.add_unproven(it.place, it.total, it.amount));
             let number = self.unproven.add(id);
             self.write_unproven((id, number), &late, &mut tree.cells, disk);
@@ -415,9 +415,20 @@ impl Ledgers {
             return Bytes::new();
         }
         let slots = tree.cells.slots(updates.cells()).unwrap_or_default();
-        let totals = slots.iter().flat_map(|&slot| book.orphans.totals_at(slot));
-        let totals = by_node(totals, &mut tree.cells);
+        let totals = slots.iter().flat_map(|&slot| book.unexplained_at(slot, tree));
+        let totals = by_node(Vec::from_iter(totals), &mut tree.cells);
         if totals.is_empty() { Bytes::new() } else { stored::encode(&totals) }
+    }
+
+    /// The proofs that it has for the ledgers which `mate` keeps too.
+    pub fn proofs_for(&self, mate: EdgeId) -> Vec<Proof> {
+        self.books.values().filter(|it| it.mates.contains(&mate)).flat_map(Book::proofs).collect()
+    }
+
+    pub fn hear_proofs(&mut self, proofs: &[Proof], cells: &mut Cells, disk: &mut dyn Storage) {
+        for Proof { id, under } in proofs {
+            self.books.entry(id.ledger).and_modify(|book| book.prove(*id, under, cells, disk));
+        }
     }
 
     /// An edge has named a batch that it holds. A carrier does so only if its copy is not late.

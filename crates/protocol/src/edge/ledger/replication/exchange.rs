@@ -16,7 +16,7 @@ use crate::{
         },
         links::Session,
         message::Message,
-        tree::{Entries, Tree},
+        tree::{Entries, Node, Shape, Tree},
         tuning::DETOUR_MS,
     },
     ranges::Runs,
@@ -67,6 +67,13 @@ pub(in crate::edge) struct Holding {
     pub(in crate::edge::ledger) in_doubt: Runs,
     /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
     pub(in crate::edge::ledger) totals: Option<Entries>,
+}
+
+impl Holding {
+    /// Its totals, with the node at which `carrier` merges them.
+    pub fn totals_at(&self, carrier: EdgeId, shape: &Shape) -> Option<(Node, &Entries)> {
+        self.totals.as_ref().map(|totals| (shape.nearest(carrier, self.id.ledger), totals))
+    }
 }
 
 impl Offered {
@@ -227,8 +234,7 @@ impl Ledgers {
                 let is_held_back = holding.may_be_hidden || holding.is_undecided;
                 self.answers.held_back.extend(is_held_back.then_some(id));
             }
-            if let Some(totals) = totals {
-                let node = tree.shape.nearest(self.me, id.ledger);
+            if let Some((node, totals)) = holding.totals_at(self.me, &tree.shape) {
                 tree.hear(&[(node, totals.clone())], io.disk);
                 self.answers.totals.push((id, node, totals.clone()));
             }

@@ -290,13 +290,14 @@ impl Ledgers {
     }
 
     /// Sends the totals that may go. It must end each turn, so that they wait for all that it has counted.
-    pub fn release_totals(&mut self, io: &mut Io) {
+    pub fn release_totals(&mut self, tree: &mut Tree, io: &mut Io) {
         if self.barrier.is_marked && self.barrier.ledgers().all(|it| self.keeps(it)) {
             self.mark_carried(false, io.disk);
         }
         let Barrier { exposed, receivers, next_place, .. } = &mut self.barrier;
         let (now, piece_bytes) = (io.now, self.tuning.piece_bytes);
-        io.links.release(*next_place, now, |links, to, place, waited_ms| {
+        let evidence = |to, message: &Message| tree.evidence_for(message.totals(to, &tree.shape));
+        io.links.release(*next_place, now, evidence, |links, to, place, waited_ms| {
             if exposed.range(..place).next().is_none() {
                 return Clearance::Free;
             }
