@@ -49,6 +49,8 @@ With six real edges, `faults/independent/crossing` passed at the first try on se
 - A row may be edited between the download and the gathering, and its old writes are then gone. The edge says so, and the phone downloads again.
 - A phone offered its edits only until an edge had once said that they were too few. After a download had started again they could suffice, and it had no basis for them. The test of syncs that break off found that.
 - The random graphs found a panic in the preview of a view with two lookups.
+- Random history 1103 dropped a row that the merge lists. The phone had discounted a new derivation for a shadow that only it knew, though the unsent winner joins as well.
+  History 729 was the test's fault: it took a sync for current by the last reply alone, which spoke of only one relation.
 
 ## What is still wrong
 

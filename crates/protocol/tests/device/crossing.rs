@@ -9,6 +9,7 @@ mod beyond_the_bound;
 mod known_issues;
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, LazyLock},
     time::Instant,
 };
@@ -86,6 +87,12 @@ fn the_same_holds_of_three_sides() {
 fn a_phone_that_cannot_carry_all_is_never_wrongly_called_current() {
     let crossings = play_all(3, Tuning { relay_bytes: 800, ..Tuning::default() });
     assert!(crossings.current > 100 && crossings.not_current > 100, "{crossings:?}");
+}
+
+/// The edge moves a row to an owner that is shadowed by an insert which only the phone knows of.
+#[test]
+fn a_row_stays_whose_new_partner_has_lost_to_one_that_the_edge_lacks() {
+    play(1103, 3, Tuning { relay_bytes: 800, ..Tuning::default() }, &mut Crossings::default());
 }
 
 /// Applies a file with one more table and one more counter at edge 0.
@@ -735,17 +742,19 @@ impl Visitor {
             }
             self.restart();
         }
-        let (mut session, mut has_edits, mut lacks_own) =
-            (self.phone.device.begin_sync(), true, false);
+        let (mut session, mut coverages, mut lacks_own) =
+            (self.phone.device.begin_sync(), BTreeMap::new(), false);
         while session.outcome().is_none() {
             let (exchange, reply) = self.phone.send(&mut scene.cluster, seat, &session);
             let Phone { device, disk, .. } = &mut self.phone;
             device.receive(scene.cluster.now_ms, disk, &mut session, &exchange, &reply).unwrap();
             if !reply.pieces.is_empty() {
-                has_edits = reply.relay.coverage == Coverage::Whole;
+                let downloads = exchange.request.downloads.iter();
+                coverages.extend(downloads.map(|it| (it.relation, reply.relay.coverage.clone())));
             }
             lacks_own |= reply.lacks_own_updates;
         }
+        let has_edits = coverages.values().all(|it| *it == Coverage::Whole);
         let Outcome { current: is_current, safe, .. } = session.outcome().unwrap();
         if lacks_own && has_edits && !is_current {
             let (layout, sides) =

@@ -147,18 +147,21 @@ impl<'a> Judge<'a> {
     fn standing(&self, preview: &Preview, dead: &DotSet) -> ViewState {
         let held = self.holder.state(self.relation);
         let unheard = held.shadows().iter().filter(|&&(_, winner)| !preview.seen.contains(winner));
-        let shadows = preview.state.shadows().iter().chain(unheard);
+        let hidden = BTreeSet::from_iter(unheard.map(|&(loser, _)| loser));
+        let shadows = preview.state.shadows().iter();
         let shadows = shadows.filter(|&&(_, winner)| !dead.contains(winner));
         let losers = BTreeSet::from_iter(shadows.map(|&(loser, _)| loser));
         let replaced = preview.rivals.intersection(dead);
         let (news, is_same) = (preview.seen.difference(self.frontier), self.is_same_edition());
         let stands = |it: &&Derivation| {
             let has = |test: &dyn Fn(Dot) -> bool| it.support.iter().any(test);
-            // A dot that only the holder knows to be dead may have a successor that it was never sent.
+            // A dot that only the holder knows to be dead or shadowed may have a successor that it was never sent.
             // It would have been, if the whole derivation is of its own edition and edits.
             let is_old = is_same && !has(&|dot| news.contains(dot));
             !has(&|dot| {
-                losers.contains(&dot) || replaced.contains(dot) || is_old && dead.contains(dot)
+                losers.contains(&dot)
+                    || replaced.contains(dot)
+                    || is_old && (dead.contains(dot) || hidden.contains(&dot))
             })
         };
         let carriers =
