@@ -58,10 +58,15 @@ Each is in [the known issues](../docs/known-issues.md). In each a row stays, and
 
 | Fault | What a fix needs |
 |---|---|
-| A row of [a slice](slices.md#beyond-256-kb) has four or more memberships, or the claims have changed | The dots of every membership, or an edge that judges by the earlier token. |
+| A row of a slice has four or more memberships, or the claims have changed | The dots of every membership, or an edge that judges by the earlier token. |
 | A later file tests a long value that was left out | To carry payloads twice, or to have the phone send its own copy, checked against a hash in the excerpt. |
 | A later file leaves out a row whose key no single derivation has | A phone that can hide a row of the view, and not only a derivation. |
 | A preview exceeds its budget | Questions that resume in the middle of a table. |
 | The edge gives no basis, or cannot open it | Excerpts in the same reply as the last piece, and no pace on them. The phone shows the list all the same, since an old list would be more wrong. |
 
 A row that the edge's side has joined with a row under no row of the list is judged by the edge's copy of that. That is [stop 7](../docs/promises.md#where-the-promises-stop), with a test of its two histories.
+
+## Whether the rest are wrong answers
+
+An independent check ruled that they are lags. The brief lets removals lag, and the proposal for exact counts put the whole of this case under its impossibility C, which was accepted.
+They are accepted, and not proved impossible, so they stay listed and are no stated limit. One would be a wrong answer if the phone were called current, went backward, or stayed wrong after healing. Only one has a test of that.
