@@ -1,5 +1,6 @@
 #!/bin/bash
-# Prints the memory of one edge with sliced views and without, after an import and after a restart.
+# Prints the memory of one edge with sliced views and without, after an import, after a restart,
+# and after the first read over HTTP, with the time of that read.
 # It needs `driftwood` on the path, 3 GB of memory and about ten minutes. Give names to run only those cases.
 set -euo pipefail
 root=$(mktemp -d)
@@ -29,14 +30,14 @@ ads() {
     [ -z "$1" ] || echo "
           CREATE VIEW v AS SELECT c.id, c.payload FROM campaigns c JOIN contracts k ON k.id = c.contract
           LEFT JOIN impressions i ON i.campaign = c.id WHERE k.active AND i.count < c.cap AND $1;
-          GRANT SELECT ON v TO phone;"
+          GRANT SELECT ON v TO phone, operator;"
 }
 
 tasks() {
     awk 'BEGIN { print "id,owner,note"; for (id = 0; id < 2e6; id++) printf "%d,user%d,%0100d\n", id, id % 1e5, id }' > tasks.csv
     echo "CREATE TABLE tasks (id BIGINT PRIMARY KEY, owner TEXT, note TEXT);
           CREATE VIEW v AS SELECT id, note FROM tasks WHERE $1;
-          GRANT ALL ON tasks TO operator; GRANT SELECT ON v TO phone;"
+          GRANT ALL ON tasks TO operator; GRANT SELECT ON v TO phone, operator;"
 }
 
 prepare() {
@@ -51,22 +52,34 @@ prepare() {
     esac > app.sql
 }
 
-# Starts the edge, imports the files that are given, prints its anonymous memory, and stops it.
-run() {
+start() {
     : > up.log
     driftwood cluster up app.sql --edges 1 > up.log 2>&1 &
-    local up=$!
+    up=$!
     until grep -q Ctrl-C up.log; do kill -0 $up; sleep 1; done
-    for file in "$@"; do driftwood import "$(basename "$file" .csv)" "$file" > import.log; done
+}
+
+stop() { kill $up; wait $up || true; }
+
+print_memory() {
     sleep 20
     awk '/RssAnon/ { printf " %5d MB", $2 * 1024 / 1e6 }' "/proc/$(awk '$1 == "0" { print $3; exit }' up.log)/status"
-    kill $up; wait $up || true
 }
 
 [ $# -gt 0 ] || set -- pinecrest list table-alone table tasks-unsliced tasks
 for name in "$@"; do
     cd "$(mktemp -d -p "$root")"
     prepare "$name"
-    printf '%-15s' "$name"; run ./*.csv; run; echo
+    printf '%-15s' "$name"
+    start
+    for file in *.csv; do driftwood import "${file%.csv}" "$file" > import.log; done
+    print_memory; stop; start; print_memory
+    if grep -q VIEW app.sql; then
+        began=$(date +%s%3N)
+        for _ in $(seq 10); do driftwood read v --subject user1 --claim game=game1 > read.log 2>&1 && break; done
+        if grep error: read.log; then exit 1; fi
+        printf ' %6d ms' $(($(date +%s%3N) - began)); print_memory
+    fi
+    stop; echo
     rm -rf ./driftwood-cluster ./*.csv
 done

@@ -74,7 +74,7 @@ struct Derived {
     /// Changes of the table being merged that have not yet been passed on.
     table_changes: Batch<Row>,
     maintained: Vec<Maintained>,
-    /// The maintained views that are sliced, which are not among those.
+    /// The sliced views that have been read, which are not among those.
     sliced: BTreeMap<RelationId, SlicedView>,
     publications: BTreeMap<RelationId, Publication>,
     /// The publications that closed days have ended since the last step.
@@ -85,7 +85,7 @@ struct Derived {
 }
 
 impl Replica {
-    /// An empty replica that maintains every view.
+    /// An empty replica that maintains every view, a sliced one from when it is first [opened](Self::open_for).
     pub fn new(app: Arc<App>) -> Self {
         let mut replica = Self { maintains_all: true, ..Self::inputs_only(app) };
         replica.maintain_missing(&[]);
@@ -371,9 +371,8 @@ impl Replica {
         let is_missing = |view: &RelationId| {
             (self.maintains_all || wanted.contains(view)) && self.derived.read_view(*view).is_none()
         };
-        let (sliced, missing): (Vec<_>, Vec<_>) =
-            views.filter(is_missing).partition(|&view| self.app().is_sliced(view));
-        sliced.into_iter().for_each(|view| self.maintain_sliced(view));
+        let missing = views.filter(|&view| !self.app().is_sliced(view)).filter(is_missing);
+        let missing = Vec::from_iter(missing);
         if !missing.is_empty() {
             self.maintain(&missing);
         }

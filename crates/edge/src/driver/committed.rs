@@ -79,9 +79,18 @@ impl Committed<'_> {
         }
     }
 
+    /// Whether `relation` can be read. A sliced view is indexed, over many turns, once this has been asked.
+    pub fn want_index(&mut self, relation: RelationId) -> bool {
+        self.edge.want_index(relation)
+    }
+
     /// Makes `relation` ready to be read for `claims`. Fails if it is a view that cannot be worked out
     /// from the present data.
     pub fn open_for(&mut self, claims: &Claims, relation: RelationId) -> Result<(), Failure> {
+        if !self.want_index(relation) {
+            let message = "this edge is indexing the view for its first read; try again";
+            return Err(Failure::new(ErrorCode::Overloaded, message));
+        }
         let Err(join) = self.edge.open_for(claims, relation) else { return Ok(()) };
         let advice =
             "It is suspended until rows are deleted, or a file with a better key is applied";

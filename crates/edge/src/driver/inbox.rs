@@ -8,10 +8,11 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
+use driftwood_flow::{App, RelationId};
 use driftwood_protocol::{EdgeId, Request, Response};
 use tokio::sync::oneshot;
 
@@ -169,6 +170,17 @@ impl Inbox {
         look: impl FnMut(&mut Committed) -> Option<T> + Send + 'static,
     ) -> Result<T, Failure> {
         self.look(&self.waits, look).await
+    }
+
+    /// Waits a few seconds at most for a sliced `relation` of `app` to be [indexed](Committed::want_index).
+    pub async fn await_index(&self, app: &App, relation: RelationId) {
+        /// Less than a client's patience with a silent edge.
+        const PATIENCE: Duration = Duration::from_secs(5);
+        if app.is_sliced(relation) {
+            let indexed = self.wait(move |committed| committed.want_index(relation).then_some(()));
+            // The read that follows says what is wrong.
+            _ = tokio::time::timeout(PATIENCE, indexed).await;
+        }
     }
 
     /// Ends the core's thread, after what is already in the inbox.

@@ -49,6 +49,8 @@ use crate::{
 
 /// A group is cut off after this much work, so that its first request is not kept waiting.
 const GROUP_LIMIT: Duration = Duration::from_millis(20);
+/// About 10 ms of work, so that syncs and writes go on while a large view is indexed.
+const INDEXED_ROWS_PER_TURN: usize = 4096;
 
 /// The core, and all that surrounds it on its thread.
 pub(crate) struct Driver {
@@ -74,6 +76,8 @@ struct Shell {
     next_request: RequestId,
     reads: Vec<Read>,
     feeds: BTreeMap<feed::Streamed, Feed>,
+    /// Whether a sliced view was being indexed for a read in the last turn.
+    is_indexing: bool,
     started: Instant,
     metrics: Arc<Metrics>,
 }
@@ -106,6 +110,7 @@ impl Driver {
             next_request: RequestId(0),
             reads: Vec::new(),
             feeds: BTreeMap::new(),
+            is_indexing: false,
             started: Instant::now(),
             metrics,
         };
@@ -197,7 +202,7 @@ impl Driver {
 
     /// Pauses as the pace asks, and says how much longer the core may sleep if no event comes.
     fn rest(&self) -> Duration {
-        if !self.shell.backlog.is_empty() {
+        if !self.shell.backlog.is_empty() || self.shell.is_indexing {
             return Duration::ZERO;
         }
         self.shell.events.queue.pause(self.shell.pace.pause(Instant::now()));
@@ -256,6 +261,7 @@ impl Driver {
         let mut committed =
             Committed { edge: &mut self.edge, feeds, now, disk_failure: outage.failure() };
         committed.serve(reads);
+        self.shell.is_indexing = self.edge.index_more(INDEXED_ROWS_PER_TURN);
     }
 }
 

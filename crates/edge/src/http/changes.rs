@@ -97,6 +97,7 @@ pub(super) async fn changes(
     let cursor = cursor.and_then(|text| text.parse().ok());
     service.reach(shown.map(str::to_owned)).await?;
     service.reach(token).await?;
+    service.inbox.await_index(&service.app, relation).await;
 
     // The first look comes before the reply's headers, so that it can still fail as a request.
     let (buffers, looked_at) = (service.buffers.clone(), subject.clone());
@@ -129,7 +130,8 @@ async fn wait(service: &Service, subject: Arc<Subject>, cursor: Cursor) -> Resul
     let progress = service.inbox.wait(move |committed| {
         let has_moved = subject.check(committed).is_err()
             || committed.is_stale()
-            || !subject.feed(committed).is_ok_and(|feed| feed.head() == cursor);
+            || committed.want_index(subject.relation)
+                && !subject.feed(committed).is_ok_and(|feed| feed.head() == cursor);
         has_moved.then(|| look(committed, &subject, Some(cursor), &buffers))
     });
     progress.await?

@@ -34,6 +34,7 @@ pub(super) async fn why(
     let claims = claims_asked_for(&caller, claims)?;
     service.reach(token).await?;
     let pinned = service.app.clone();
+    service.inbox.await_index(&pinned, view).await;
     let why = service.inbox.read(move |committed| {
         committed.check_current(&pinned, view, &caller.role)?;
         committed.check_stale(false)?;

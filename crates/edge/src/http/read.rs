@@ -212,6 +212,7 @@ impl Pinned {
         let selection =
             Selection { relation, claims, prefix, search, after, limit: limit as usize, reached };
         let (app, role) = (self.app.clone(), caller.role.clone());
+        self.inbox.await_index(&app, relation).await;
         let picked = self.inbox.read(move |committed| {
             committed.check_current(&app, relation, &role)?;
             committed.check_stale(request.stale)?;

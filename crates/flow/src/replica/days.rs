@@ -44,7 +44,7 @@ impl Replica {
         derived.unpublished.extend(outdated.map(|(id, _)| id));
         for (&id, view) in derived.sliced.iter_mut().filter(|(id, _)| app.follows_calendar(**id)) {
             if has_lost_levels(id) {
-                view.derive_again(&app, derived.room.clone(), &self.catalog, &mut derived.tallies);
+                view.derive_again(&app, derived.room.clone(), &mut derived.tallies);
             }
             view.outdate();
         }

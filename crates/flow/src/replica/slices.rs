@@ -9,13 +9,18 @@ impl Replica {
     /// If `relation` is [sliced](crate::App::is_sliced), makes the slice of `claims` ready to be
     /// [read](Self::read_for) until the next step. Call it only after a step.
     ///
+    /// The first call indexes the whole view. Most edges only publish a sliced view, and a second
+    /// index would nearly double its memory (`journal/slicing-views.md`).
+    ///
     /// Fails if a join of the view is too large, as [`Self::large_join`] tells, or one of this slice is.
     pub fn open_for(
         &mut self,
         claims: &Claims,
         relation: RelationId,
     ) -> Result<(), Box<LargeJoin>> {
-        self.maintain_sliced(relation);
+        while !self.want_index(relation) {
+            self.index_more(usize::MAX);
+        }
         if let Some(join) = self.large_join(relation) {
             return Err(join.into());
         }
@@ -47,12 +52,29 @@ impl Replica {
         self.derived.sliced.get_mut(&view)?.take_changes(&name)
     }
 
-    pub(super) fn maintain_sliced(&mut self, view: RelationId) {
-        let Derived { app, tallies, sliced, room, .. } = &mut self.derived;
-        if app.is_sliced(view) {
-            sliced.entry(view).or_insert_with(|| {
-                SlicedView::new(app, view, Purpose::Sharing(room.clone()), &self.catalog, tallies)
-            });
+    /// Whether [`Self::open_for`] need not first index `relation`. If it would have to, then from now
+    /// on [`Self::index_more`] works on that.
+    pub fn want_index(&mut self, relation: RelationId) -> bool {
+        if self.app().is_sliced(relation) && !self.derived.sliced.contains_key(&relation) {
+            self.derived.pass_on_rises();
+            let Derived { app, tallies, sliced, room, .. } = &mut self.derived;
+            let purpose = Purpose::Sharing(room.clone());
+            sliced.insert(relation, SlicedView::new(app, relation, purpose, tallies));
         }
+        self.derived.sliced.get(&relation).is_none_or(|view| view.publication.is_loaded())
+    }
+
+    /// Indexes up to so many more rows for a view that [is wanted](Self::want_index), and says whether
+    /// there was one. Merges and raises may come between two calls.
+    pub fn index_more(&mut self, rows_max: usize) -> bool {
+        let mut views = self.derived.sliced.iter();
+        let Some((&id, _)) = views.find(|(_, view)| !view.publication.is_loaded()) else {
+            return false;
+        };
+        self.derived.pass_on_rises();
+        let view = self.derived.sliced.get_mut(&id).expect("it was just found");
+        view.publication.load_part(rows_max, &self.catalog, &mut self.derived.tallies);
+        view.step();
+        true
     }
 }

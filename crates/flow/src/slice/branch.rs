@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use super::selection::Unsliceable;
-use crate::{BinaryOp, Claims, Expr, Function, Plan, Row, Value, expr::split};
+use crate::{BinaryOp, Claims, Expr, Function, Key, Plan, Value, expr::split};
 
 /// The most branches that an `AND` of `OR`s is multiplied out to. Further `OR`s are tested row by row.
 const PRODUCT_MAX: usize = 16;
@@ -178,10 +178,12 @@ impl List {
     }
 
     /// The values of `row` that it is made from.
-    pub fn sources(&self, row: &[Value]) -> Row {
+    pub fn sources(&self, row: &[Value]) -> Key {
         match self {
-            Self::Candidates(all) => Expr::eval_row(all, row),
-            Self::Split { text, separator } => Row::new([text.eval(row), separator.eval(row)]),
+            Self::Candidates(all) => Expr::eval_key(all, row),
+            // A key of one value needs no allocation.
+            Self::Split { text, separator: Expr::Literal(_) } => text.eval(row).into(),
+            Self::Split { text, separator } => Key::new([text.eval(row), separator.eval(row)]),
         }
     }
 
@@ -189,7 +191,11 @@ impl List {
     pub fn elements(&self, sources: &[Value]) -> Vec<Value> {
         let mut elements = match (self, sources) {
             (Self::Candidates(_), _) => sources.to_vec(),
-            (_, [Value::Text(text), Value::Text(separator)]) => {
+            (
+                Self::Split { separator: Expr::Literal(Value::Text(separator)), .. },
+                [Value::Text(text)],
+            )
+            | (_, [Value::Text(text), Value::Text(separator)]) => {
                 split(text, separator).map(Value::from).collect()
             }
             _ => Vec::new(),

@@ -1,20 +1,21 @@
 //! The lists that rows have, such as the games of a campaign, indexed by their elements.
 //!
 //! A row is filed once, under the number of its list, and the list under each of its elements. So an
-//! edit of another column costs the same however long the list is, and an element takes four bytes.
+//! edit of another column costs the same however long the list is, and an element takes two bytes.
+
+use roaring::RoaringBitmap;
 
 use super::{
     branch::List,
     index::{Touched, term},
     interner::Interner,
-    postings::Postings,
 };
-use crate::{Key, Row, Value, graph::Sign};
+use crate::{DenseMap, Key, Value, graph::Sign};
 
 #[derive(Default)]
 pub(super) struct Lists {
     numbers: Interner<RowList>,
-    by_element: Postings<u32>,
+    by_element: DenseMap<Key, RoaringBitmap>,
     /// The list of the row that went last. It is kept, since an edit adds the row again at once.
     lingering: Option<RowList>,
 }
@@ -24,7 +25,7 @@ struct RowList {
     /// What the term of each element starts with.
     start: Key,
     /// The values that the list is [made from](List::sources).
-    sources: Row,
+    sources: Key,
 }
 
 impl Lists {
@@ -57,14 +58,20 @@ impl Lists {
 
     /// Calls `visit` with the term of each list that has `element`.
     pub fn each(&self, element: &Key, mut visit: impl FnMut(Key)) {
-        self.by_element.each(element, |&number| visit(i64::from(number).into()));
+        let numbers = self.by_element.get(element).into_iter().flatten();
+        numbers.for_each(|number| visit(i64::from(number).into()));
     }
 
     fn file(&mut self, list: &List, own: &RowList, number: u32, sign: Sign, touched: &mut Touched) {
         for element in list.elements(&own.sources).chunks(1).filter_map(|end| term(&own.start, end))
         {
             touched.iter_mut().for_each(|all| _ = all.insert(element.clone()));
-            self.by_element.apply(element, number, sign);
+            match (self.by_element.get_mut(&element), sign) {
+                (None, _) => self.by_element.insert_new(element, [number].into()),
+                (Some(numbers), Sign::Added) => _ = numbers.insert(number),
+                (Some(numbers), Sign::Removed) if numbers.len() > 1 => _ = numbers.remove(number),
+                (Some(_), Sign::Removed) => self.by_element.remove(&element),
+            }
         }
     }
 }

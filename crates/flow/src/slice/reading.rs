@@ -15,8 +15,7 @@ use std::{
 use foldhash::{HashMap, HashSet};
 
 use crate::{
-    App, Born, Calendar, Catalog, Changes, Claims, Key, RelationId, Row, Rows, SliceDelta, Slices,
-    Value,
+    App, Born, Calendar, Changes, Claims, Key, RelationId, Row, Rows, SliceDelta, Slices, Value,
     graph::{Excess, Purpose, SharedRoom, Sign},
     inputs::tallies::Tallies,
     read::{Form, Watches},
@@ -84,30 +83,16 @@ impl SliceWatch {
 }
 
 impl SlicedView {
-    pub fn new(
-        app: &App,
-        view: RelationId,
-        purpose: Purpose,
-        catalog: &Catalog,
-        tallies: &mut Tallies,
-    ) -> Self {
-        let publication = Publication::new(app, view, purpose, catalog, tallies);
+    /// Its publication must be loaded before a slice is opened.
+    pub fn new(app: &App, view: RelationId, purpose: Purpose, tallies: &mut Tallies) -> Self {
+        let publication = Publication::empty(app, view, purpose, tallies);
         let days = app.follows_calendar(view).then(Days::default);
-        let mut sliced =
-            Self { publication, view, rows: Vec::new(), open: BTreeMap::new(), days, uses: 0 };
-        sliced.step();
-        sliced
+        Self { publication, view, rows: Vec::new(), open: BTreeMap::new(), days, uses: 0 }
     }
 
     /// Forgets the keys of closed days. [`Self::outdate`] must follow.
-    pub fn derive_again(
-        &mut self,
-        app: &App,
-        room: SharedRoom,
-        catalog: &Catalog,
-        tallies: &mut Tallies,
-    ) {
-        let fresh = Self::new(app, self.view, Purpose::Sharing(room), catalog, tallies);
+    pub fn derive_again(&mut self, app: &App, room: SharedRoom, tallies: &mut Tallies) {
+        let fresh = Self::new(app, self.view, Purpose::Sharing(room), tallies);
         *self = Self { open: take(&mut self.open), uses: self.uses, ..fresh };
         self.publication.slices_mut().take_touched();
     }

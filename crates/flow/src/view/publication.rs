@@ -4,6 +4,8 @@
 //! never sent: the removed dots say it all, however many rows rested on them.
 //! Cost: the carriers' operators. Neither the state nor anything above the cut is kept.
 
+mod loading;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem::take,
@@ -36,6 +38,8 @@ pub(crate) struct Publication {
     bounds: Vec<Bounds>,
     /// Each with its [conditions](Cut::conditions_on).
     whole_tallies: BTreeMap<RelationId, Option<Vec<Expr>>>,
+    /// In a sliced view, the first key of each variable that has yet to be loaded.
+    unloaded: BTreeMap<RelationId, Key>,
     delta: Delta,
     /// Whether a join has been suspended since [`Self::take_interruption`].
     was_interrupted: bool,
@@ -66,7 +70,23 @@ impl Publication {
         catalog: &Catalog,
         tallies: &mut Tallies,
     ) -> Self {
+        let mut publication = Self::empty(app, relation, purpose, tallies);
+        if publication.slices.is_none() {
+            publication.load(catalog, tallies);
+        }
+        while !publication.is_loaded() {
+            publication.load_part(usize::MAX, catalog, tallies);
+        }
+        publication.take_interruption();
+        publication
+    }
+
+    /// One that has been given nothing. That of a sliced view can be [loaded in parts](Self::load_part).
+    pub fn empty(app: &App, relation: RelationId, purpose: Purpose, tallies: &mut Tallies) -> Self {
         let cut = Cut::of(app, relation);
+        let scanned = cut.columns_read(app).into_keys().chain(cut.whole_tallies.keys().copied());
+        let unloaded =
+            scanned.filter(|_| app.is_sliced(relation)).map(|id| (id, Key::new([]))).collect();
         let mut compiler = Compiler::new(app, tallies, purpose);
         let scan = |(table, columns)| {
             let source = compiler.source(Arc::new(Plan::Scan(table)));
@@ -77,19 +97,17 @@ impl Publication {
         // Keys that claims choose among are all in the delta, since each may be in some slice.
         let conditions_on =
             |tally| cut.conditions_on(tally).filter(|any| !any.iter().any(Expr::reads_claims));
-        let mut publication = Self {
+        Self {
             scans: cut.columns_read(app).into_iter().map(scan).collect(),
             carriers: plans.iter().map(|plan| compiler.derivations(plan)).collect(),
             slices,
             graph: compiler.finish(),
             whole_tallies: cut.whole_tallies.keys().map(|&id| (id, conditions_on(id))).collect(),
             bounds: cut.lookups.into_iter().map(|lookup| Bounds::new(lookup, tallies)).collect(),
+            unloaded,
             delta: Delta::default(),
             was_interrupted: false,
-        };
-        publication.load(catalog, tallies);
-        publication.take_interruption();
-        publication
+        }
     }
 
     /// Whether the view's rows may change once the `level` of `key` has risen by `amount`.
@@ -108,6 +126,9 @@ impl Publication {
     ) {
         let Some(scan) = self.scans.get(&table) else { return };
         let Transition { presence, before, after, .. } = *transition;
+        if before.or(after).is_some_and(|changed| self.is_ahead(table, changed.row())) {
+            return;
+        }
         let derive = |incarnation| scan.derive(presence, incarnation);
         let (mut removed, mut added) = (before.map(derive), after.map(derive));
         if self.slices.is_some() {
@@ -157,6 +178,9 @@ impl Publication {
 
     pub fn levels_rose(&mut self, rises: &[Rise], tallies: &mut Tallies) {
         for rise in rises {
+            if self.is_ahead(rise.tally, &rise.key) {
+                continue;
+            }
             if let Some(slices) = self.slices.as_mut().filter(|_| rise.before == Level::default()) {
                 slices.key_written(rise.tally, &rise.key);
             }
@@ -227,27 +251,13 @@ impl Publication {
             let levels = tallies.get(tally).into_iter().flat_map(|all| all.levels_from(&[]));
             for (key, level) in levels.filter(|(key, _)| meets(conditions.as_deref(), key)) {
                 send(&mut self.delta.bounds, tally, key, level);
-                self.slices.iter_mut().for_each(|slices| slices.key_written(tally, key));
             }
         }
         for id in self.scans.keys().copied().collect::<Vec<_>>() {
             let table = catalog.table(id);
             for (presence, incarnation) in table.incarnations() {
-                let scan = &self.scans[&id];
-                let is_shadowed = || {
-                    let mut rivals = table.rivals(presence, incarnation.row());
-                    scan.relation.picks_one() && rivals.any(|(rival, _)| rival > presence)
-                };
-                if self.slices.is_none() {
-                    let after = Some(incarnation);
-                    self.transition(
-                        id,
-                        &Transition { table, presence, before: None, after },
-                        tallies,
-                    );
-                } else if !is_shadowed() {
-                    self.feed(scan.source, None, Some(scan.derive(presence, incarnation)), tallies);
-                }
+                let birth = Transition { table, presence, before: None, after: Some(incarnation) };
+                self.transition(id, &birth, tallies);
             }
             self.table_merged(id, table.dead(), tallies);
         }

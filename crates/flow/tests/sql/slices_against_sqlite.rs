@@ -40,13 +40,20 @@ fn check_application(seed: u64) -> Vec<usize> {
     let (app, rng) = (Arc::new(compile(&file)), &mut queries.rng);
     let data: Vec<_> = variables.relations().map(|(_, each)| random_rows(each, rng)).collect();
     let mut replica = load_replica(&app, &data);
+    let mut authors = [Author::new(2), Author::new(3)];
+    // The views are indexed for reading while their inputs change.
+    app.relations().for_each(|(id, _)| _ = replica.want_index(id));
+    while seed.is_multiple_of(2) && replica.index_more(rng.random_range(1..5)) {
+        edit(&mut replica, &variables, &mut authors, rng);
+    }
+    replica.step();
     let mut feeds = BTreeMap::<_, Feed>::new();
     for (view, _) in app.relations().filter(|(id, _)| app.is_sliced(*id)) {
         feeds.entry(view).or_default().apply(replica.publish_slices(view));
     }
     let mut readers = [(); 3].map(|()| Reader::random(rng));
     readers[0].streamed = Some(BTreeMap::new());
-    let (mut authors, mut sizes) = ([Author::new(2), Author::new(3)], Vec::new());
+    let mut sizes = Vec::new();
     for round in 0..ROUNDS {
         let data =
             Vec::from_iter(variables.relations().map(|(id, _)| replica.read(id).iter().collect()));

@@ -114,8 +114,16 @@ impl<R: Record> Table<R> {
 
     /// The live incarnations of `key` and of every later key, in order of key and then of dot.
     pub fn starting_at(&self, key: R::Key) -> impl Iterator<Item = (&R::Key, &Incarnation<R>)> {
+        self.entries_from(key).map(|(key, _, incarnation)| (key, incarnation))
+    }
+
+    /// The same, each with its presence dot.
+    pub fn entries_from(
+        &self,
+        key: R::Key,
+    ) -> impl Iterator<Item = (&R::Key, Dot, &Incarnation<R>)> {
         let entries = self.by_key.starting_at(&(key, FIRST_DOT));
-        entries.map(|((key, presence), ())| (key, self.indexed(*presence)))
+        entries.map(|((key, presence), ())| (key, *presence, self.indexed(*presence)))
     }
 
     /// The incarnation with this presence dot, if it is live.

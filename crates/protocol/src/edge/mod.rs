@@ -319,6 +319,16 @@ impl Edge {
         self.state.edits.latest.watch(relation);
     }
 
+    /// See [`Replica::want_index`].
+    pub fn want_index(&mut self, relation: RelationId) -> bool {
+        self.state.edits.latest.want_index(relation)
+    }
+
+    /// See [`Replica::index_more`].
+    pub fn index_more(&mut self, rows_max: usize) -> bool {
+        self.state.edits.latest.index_more(rows_max)
+    }
+
     /// See [`Replica::open_for`].
     pub fn open_for(
         &mut self,
