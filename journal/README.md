@@ -83,3 +83,4 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [last-check](last-check.md): everything again, after the last fix
 - [checking-the-healing](checking-the-healing.md): an independent check of healing, crossing and upgrades, with every run
 - [costs-of-healing-and-tags](costs-of-healing-and-tags.md): what a return costs after healing and tagged messages, and storms with faults on a crowded machine
+- [slicing-views](slicing-views.md): where claims go in a plan, the index of slices, and what it costs

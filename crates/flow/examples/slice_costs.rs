@@ -61,6 +61,8 @@ fn measure(targeting: Targeting, games: i64) -> Result<()> {
         write(&mut replica, &edits)?;
     }
 
+    // A sliced view has no index until it is first read.
+    replica.open_for(&Claims::new("nobody"), ads).map_err(anyhow::Error::msg)?;
     print!("{targeting:?}, {games} games:");
     let claims = |turn: i64| Claims::new("phone").with("game", name(turn % games));
     time("a new cap", 5000, |turn| {

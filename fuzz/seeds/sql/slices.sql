@@ -39,3 +39,6 @@ GRANT SELECT ON ads TO phone;
 GRANT INSERT ON impressions, plays TO phone;
 GRANT SELECT ON plays_by_game TO studio;
 GRANT ALL ON contracts, campaigns, targets, impressions, plays, ads, plays_by_game TO operator;
+
+-- A phone counts plays only for its own game.
+CREATE POLICY own ON plays FOR INSERT TO phone WITH CHECK (game = auth.jwt()->>'game');
