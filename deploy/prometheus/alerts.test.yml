@@ -20,6 +20,10 @@ tests:
       - { series: 'driftwood_suspended_views{instance="b"}', values: 1x20 }
       - { series: 'driftwood_export_waited_seconds{instance="a"}', values: 2x20 }
       - { series: 'driftwood_export_waited_seconds{instance="b"}', values: 0+60x20 }
+      - { series: 'driftwood_webhook_waited_seconds{instance="a"}', values: 2x20 }
+      - { series: 'driftwood_webhook_waited_seconds{instance="b"}', values: 0+60x20 }
+      - { series: 'driftwood_webhook_blocked{instance="c"}', values: 0x20 }
+      - { series: 'driftwood_webhook_blocked{instance="a"}', values: 1x20 }
       - { series: 'driftwood_memory_bytes{instance="a"}', values: 700x20 }
       - { series: 'driftwood_memory_bytes{instance="b"}', values: 900x20 }
       - { series: 'driftwood_memory_limit_bytes{instance="a"}', values: 1000x20 }
@@ -68,6 +72,8 @@ tests:
           - { value: 1, labels: '{alertname="DriftwoodDeviceCloned"}' }
           - { value: 1, labels: '{alertname="DriftwoodViewSuspended", instance="b"}' }
           - { value: 1, labels: '{alertname="DriftwoodExportStalled", instance="b"}' }
+          - { value: 1, labels: '{alertname="DriftwoodWebhookStalled", instance="a"}' }
+          - { value: 1, labels: '{alertname="DriftwoodWebhookStalled", instance="b"}' }
           - { value: 1, labels: '{alertname="DriftwoodMemoryHigh", instance="b"}' }
 
   - name: edges that differ once writes have stopped disagree

@@ -132,6 +132,15 @@ groups:
           summary: "Updates wait for the exporter on {{ $labels.instance }}, and will fill its disk."
           runbook: docs/operating/runbooks.md#driftwoodexportstalled
 
+      - alert: DriftwoodWebhookStalled
+        expr: >-
+          driftwood_webhook_waited_seconds > 60 or driftwood_webhook_blocked > 0
+        for: 4m
+        labels: { severity: warning }
+        annotations:
+          summary: "A webhook has events that wait on {{ $labels.instance }}, or cannot record new ones."
+          runbook: docs/operating/runbooks.md#driftwoodwebhookstalled
+
       - alert: DriftwoodMemoryHigh
         expr: >-
           driftwood_memory_bytes / driftwood_memory_limit_bytes > 0.8

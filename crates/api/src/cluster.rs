@@ -11,7 +11,7 @@ use driftwood_protocol::Layout;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Digest, EdgeStatus, LedgerReport, Severity, copies, export, verdict};
+use crate::{Digest, EdgeStatus, LedgerReport, Severity, copies, export, verdict, webhooks};
 
 const DIFFERENCE: &str =
     "the edges differ, as they do while writes spread; they agree within a minute of the last";
@@ -143,6 +143,8 @@ impl ClusterStatus {
         } else if export::is_overdue(self) {
             "updates have waited over 5 minutes to be exported, and will fill the disks; run \
              `driftwood export --to`, or see why it has stalled"
+        } else if webhooks::is_stalled(self) {
+            "a webhook's events have waited over 5 minutes, or cannot be recorded; its note says why"
         } else if self.digests.is_empty() {
             "this role may read nothing, so there is nothing to compare; GRANT it SELECT"
         } else {

@@ -19,6 +19,7 @@ mod sealing;
 mod status;
 mod values;
 mod verdict;
+mod webhooks;
 mod write;
 
 pub use amend::AmendQuery;
@@ -43,6 +44,7 @@ pub use values::{
     value_from_json, value_from_text, value_to_json, whole_key_from_json,
 };
 pub use verdict::Severity;
+pub use webhooks::{Webhook, WebhookId, WebhookStatus};
 pub use write::{
     CommitRequest, Durability, Operation, PrepareReply, PrepareRequest, WriteReply, WriteRequest,
 };

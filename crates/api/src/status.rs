@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    ExportBacklog,
+    ExportBacklog, WebhookStatus,
     device_count::{DeviceCount, DeviceEstimate},
 };
 
@@ -98,6 +98,9 @@ pub struct EdgeStatus {
     /// What waits here for `driftwood export --to`.
     #[serde(default)]
     pub export: ExportBacklog,
+    /// The webhooks that it sends.
+    #[serde(default)]
+    pub webhooks: Vec<WebhookStatus>,
     /// How much it has merged, to compare with other edges.
     pub progress: Progress,
     /// The devices' syncs that it has answered.

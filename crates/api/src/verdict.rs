@@ -6,7 +6,7 @@ use driftwood_text::counted;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ClusterStatus, export, list};
+use crate::{ClusterStatus, export, list, webhooks};
 
 /// How much a cluster needs an operator, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -56,6 +56,7 @@ pub(super) fn notes(survey: &ClusterStatus) -> Vec<String> {
         unapplied_files,
         delayed_resets,
         export::note,
+        webhooks::note,
     ]
     .iter()
     .filter_map(|note| note(survey))

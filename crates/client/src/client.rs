@@ -1,7 +1,7 @@
 //! The client, and its failover. It holds one connection, however large the cluster is.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Read},
     thread,
     time::{Duration, Instant},
@@ -14,7 +14,7 @@ use crate::{
     Error, Profile,
     api::{
         AmendQuery, Charter, Digests, Doubts, EdgeStatus, ErrorCode, ExportSource, Health, Schema,
-        SealRequest, Testimony,
+        SealRequest, Testimony, Webhook, WebhookId,
     },
     endpoint::Endpoint,
     tokens::Tokens,
@@ -129,6 +129,21 @@ impl Client {
     pub fn amend_with(&mut self, charter: &Charter, query: AmendQuery) -> Result<Testimony, Error> {
         let path = format!("/v1/charter?force={}&dry_run={}", query.force, query.dry_run);
         self.retrying(|client| client.endpoint.post(&path, charter))
+    }
+
+    /// Every webhook, by id. Needs the role `administrator`.
+    pub fn webhooks(&mut self) -> Result<BTreeMap<String, Webhook>, Error> {
+        self.retrying(|client| client.endpoint.get("/v1/webhooks"))
+    }
+
+    /// Adds a webhook, unless the very same is there. Needs the role `administrator`.
+    pub fn add_webhook(&mut self, webhook: &Webhook) -> Result<WebhookId, Error> {
+        self.retrying(|client| client.endpoint.post("/v1/webhooks", webhook))
+    }
+
+    /// Removes a webhook, with the events that wait for it. Needs the role `administrator`.
+    pub fn remove_webhook(&mut self, id: &WebhookId) -> Result<(), Error> {
+        self.retrying(|client| client.endpoint.post("/v1/webhooks/remove", id).map(|_: Health| ()))
     }
 
     /// Seals a ledger that the edge keeps. Needs the role `administrator`.

@@ -20,6 +20,7 @@ mod links;
 mod metrics;
 pub mod network;
 mod options;
+mod outside;
 mod packs;
 mod process;
 mod public_certificate;
@@ -29,6 +30,7 @@ mod server;
 mod socket;
 mod tls;
 mod tokens;
+mod webhooks;
 
 pub use driftwood_api as api;
 pub use http::openapi;

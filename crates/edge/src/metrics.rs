@@ -14,7 +14,7 @@ use prometheus_client::{
 };
 
 use crate::{
-    api::{Digest, EdgeStatus, LedgerStatus},
+    api::{Digest, EdgeStatus, LedgerStatus, WebhookStatus},
     sdk_counts::SdkCounts,
     socket::WireBytes,
 };
@@ -179,6 +179,7 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
         registry.register(name, help, ConstGauge::new(value as i64));
     }
     register_ledgers(registry, &status.ledgers);
+    register_webhooks(registry, &status.webhooks);
     for (name, help, total) in [
         ("edits_seen", "Edits of tables merged since the cluster began", status.progress.edits),
         ("updates_seen", "The sum of all counters, and sets' changes", status.progress.updates),
@@ -209,6 +210,20 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
         events.get_or_create(&[("event", name.clone())]).inc_by(*count);
     }
     registry.register("events", "Notable things that happened in the protocol", events);
+}
+
+/// Taken over all the webhooks that the edge sends, so they are 0 where it sends none.
+fn register_webhooks(registry: &mut Registry, webhooks: &[WebhookStatus]) {
+    let waiting = webhooks.iter().map(|it| it.waiting).sum();
+    let waited_s = webhooks.iter().map(|it| it.waited_s).max().unwrap_or(0);
+    let blocked = webhooks.iter().filter(|it| it.blocked_by.is_some()).count() as u64;
+    for (name, help, value) in [
+        ("webhook_waiting_events", "Events that their receivers have yet to take", waiting),
+        ("webhook_waited_seconds", "How long the oldest has waited", waited_s),
+        ("webhook_blocked", "Webhooks whose new rows are not recorded", blocked),
+    ] {
+        registry.register(name, help, ConstGauge::new(value.cast_signed()));
+    }
 }
 
 /// A series for each ledger that the edge keeps.

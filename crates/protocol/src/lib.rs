@@ -34,7 +34,7 @@ pub use cell::Cell;
 pub use charter::{
     Charter, Coordinator, CoordinatorError, Election, Endorsement, Endorsements, Goal, Issuer,
     Issuers, Keys, LedgerCopy, MemberRecord, Newcomer, Progress, Proposal, Revocations, Roster,
-    Seals, Secrets, Settings, Testimony, Versions,
+    Seals, Secrets, Settings, Testimony, Versions, Webhook, Webhooks,
 };
 pub use check::{Check, Claims, Epoch, Ticket, Verdict};
 pub use edge::{

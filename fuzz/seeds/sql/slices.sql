@@ -17,6 +17,8 @@ CREATE TABLE targets (game TEXT, campaign BIGINT, PRIMARY KEY (game, campaign));
 
 CREATE TABLE impressions (campaign BIGINT PRIMARY KEY, count COUNTER);
 CREATE TABLE plays (game TEXT, campaign BIGINT, count COUNTER, PRIMARY KEY (game, campaign));
+CREATE TABLE billing (game TEXT, campaign BIGINT, count COUNTER, PRIMARY KEY (game, campaign))
+  WITH (export = 'only');
 
 -- A phone's token has the claims `game` and `country`.
 CREATE VIEW ads AS
@@ -35,10 +37,18 @@ FROM plays
 WHERE game = ANY(auth.jwt()->'games')
 GROUP BY game;
 
-GRANT SELECT ON ads TO phone;
-GRANT INSERT ON impressions, plays TO phone;
-GRANT SELECT ON plays_by_game TO studio;
-GRANT ALL ON contracts, campaigns, targets, impressions, plays, ads, plays_by_game TO operator;
+-- For a webhook. It has the cap and not the count, so each cap that is reached is one event.
+CREATE VIEW capped AS
+SELECT c.id, c.cap
+FROM campaigns c
+JOIN impressions i ON i.campaign = c.id
+WHERE i.count >= c.cap;
 
--- A phone counts plays only for its own game.
+GRANT SELECT ON ads TO phone;
+GRANT INSERT ON impressions, plays, billing TO phone;
+GRANT SELECT ON plays_by_game TO studio;
+GRANT ALL ON contracts, campaigns, targets, impressions, plays, ads, plays_by_game, capped TO operator;
+
+-- A phone counts plays and bills only for its own game.
 CREATE POLICY own ON plays FOR INSERT TO phone WITH CHECK (game = auth.jwt()->>'game');
+CREATE POLICY own ON billing FOR INSERT TO phone WITH CHECK (game = auth.jwt()->>'game');

@@ -50,7 +50,7 @@ const NEEDS: &[(Tests, Need)] = &[
     ),
     (tests(CLI, &["deploy::the_systemd_unit"]), Need::Programs(&[("systemd-analyze", "systemd")])),
     (tests(CLI, &["deploy::the_statefulset"]), Need::PythonEnvironments),
-    (tests(CLI, &["follow::"]), POSTGRESQL),
+    (tests(CLI, &["follow::", "tutorial::the_example_of_targeted_ads"]), POSTGRESQL),
     (tests(SDK, &["a_python_game"]), Need::Programs(&[("python3", "python3")])),
     (
         tests(SDK, &["a_kotlin_game"]),

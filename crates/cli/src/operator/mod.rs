@@ -12,6 +12,7 @@ pub mod schema;
 pub mod status;
 mod wait;
 mod watch;
+mod webhook;
 mod why;
 mod write;
 
@@ -43,6 +44,8 @@ pub enum Command {
     Wait(wait::Options),
     /// Print each change of a variable or view, until interrupted.
     Watch(watch::Options),
+    /// Have the rows that enter a view posted to an address. Needs an administrator.
+    Webhook(webhook::Options),
     /// Print a digest of each variable and view at one edge.
     Digest(digest::Options),
 }
@@ -62,6 +65,7 @@ impl Command {
             Self::Why(options) => why::run(&options),
             Self::Wait(options) => wait::run(&options),
             Self::Watch(options) => watch::run(options),
+            Self::Webhook(options) => webhook::run(options),
             Self::Digest(options) => digest::run(&options),
         }
     }

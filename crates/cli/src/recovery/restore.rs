@@ -131,7 +131,8 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
             Plan { backup_ms: manifest.began_ms, is_of_all: *all, since, charter, has_new_keys }
         }
     };
-    salvage.charter = plan.charter.clone();
+    // A plan is saved as JSON, which has no webhooks.
+    salvage.charter = Charter { webhooks: vetted.webhooks, ..plan.charter.clone() };
     for (seat, target) in unfinished.into_iter().progress() {
         restore(&scratch, &manifest, seat, &salvage, &mut tables, &plan, target)?;
     }

@@ -30,3 +30,4 @@ mod tokens;
 mod trust;
 mod tutorial;
 mod types;
+mod webhooks;

@@ -15,7 +15,7 @@ fn roles_of(method: &str, path: &str) -> Option<&'static [&'static str]> {
             | "/v1/stop-waiting",
         )
         | ("get", "/v1/backup")
-        | (_, "/v1/export") => &["administrator"],
+        | (_, "/v1/export" | "/v1/webhooks" | "/v1/webhooks/remove") => &["administrator"],
         (_, "/v1/charter" | "/v1/cluster" | "/v1/graph" | "/v1/ledgers/doubts" | "/v1/status") => {
             &["operator", "administrator"]
         }

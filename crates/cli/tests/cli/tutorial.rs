@@ -2,38 +2,57 @@
 
 use std::{fs, path::Path};
 
-use crate::harness::Desk;
+use driftwood_testkit::{Postgres, until};
+
+use crate::{
+    harness::{Desk, Running},
+    webhooks::receiver::Receiver,
+};
 
 const TUTORIAL: &str = include_str!("../../../../docs/building/tutorial.md");
 const ANYTHING: char = '…';
 
 #[test]
 fn the_tutorial_prints_what_it_says() {
-    follow(TUTORIAL, "shops", &["app.sql", "lines.csv", "products.csv", "stock.csv"]);
+    follow(
+        &Desk::new(""),
+        TUTORIAL,
+        "shops",
+        &["app.sql", "lines.csv", "products.csv", "stock.csv"],
+    );
 }
 
 #[test]
 fn the_example_of_targeted_ads_prints_what_it_says() {
     let guide = include_str!("../../../../examples/targeted-ads/README.md");
-    follow(guide, "targeted-ads", &["app.sql", "campaigns.csv", "contracts.csv", "targets.csv"]);
+    let (desk, postgres, receiver) = (Desk::new(""), Postgres::start(), Receiver::start());
+    let guide = guide.replace("$DATABASE", &postgres.url()).replace("$RECEIVER", &receiver.url);
+    let files = ["app.sql", "campaigns.csv", "catalog.sql", "contracts.csv", "targets.csv"];
+    let _running = follow(&desk, &guide, "targeted-ads", &files);
+    until(|| receiver.taken(), |taken| *taken == [(2, 3), (2, 5)].into());
 }
 
-fn follow(guide: &str, example: &str, files: &[&str]) {
-    let desk = Desk::new("");
+/// Returns the commands that the guide leaves running.
+fn follow(desk: &Desk, guide: &str, example: &str, files: &[&str]) -> Vec<Running> {
     let example = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples").join(example);
     for file in files {
         fs::copy(example.join(file), desk.path(file)).unwrap();
     }
-    let mut cluster = None;
+    let mut running = Vec::new();
     for (command, expected) in steps(guide) {
         let printed = match command.strip_prefix("driftwood ") {
             Some(line) if line.starts_with("cluster up") => {
-                let up = cluster.insert(desk.start(line));
+                let up = desk.start(line);
                 let mut printed = String::new();
                 while !printed.contains("Ctrl-C") {
                     printed += &format!("{}\n", up.line());
                 }
+                running.push(up);
                 printed
+            }
+            Some(line) if line.ends_with(" &") => {
+                running.push(desk.start(line.trim_end_matches(" &")));
+                String::new()
             }
             _ => desk.shell(command),
         };
@@ -42,7 +61,8 @@ fn follow(guide: &str, example: &str, files: &[&str]) {
             "$ {command}\n{printed}\nis not\n{expected}"
         );
     }
-    assert!(cluster.is_some(), "the tutorial has no steps");
+    assert!(!running.is_empty(), "the tutorial has no steps");
+    running
 }
 
 #[test]

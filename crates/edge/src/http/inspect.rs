@@ -194,6 +194,7 @@ impl Service {
                 bytes: core.export.bytes,
                 waited_s: core.export.waited_ms / 1000,
             },
+            webhooks: self.webhooks.status(),
             progress,
             syncs: self.metrics.answered("/v1/device/sync"),
             devices_by_sdk: self.metrics.sdks.by_label(),

@@ -27,6 +27,7 @@ mod search;
 mod survey;
 mod threshold;
 mod visitor;
+mod webhooks;
 mod write;
 
 use std::{
@@ -66,11 +67,13 @@ use crate::{
     driver::Inbox,
     failure::Failure,
     keyring::Keyring,
+    links::Links,
     metrics::Metrics,
     network::Network,
     packs::Packs,
     public_certificate::PublicCertificate,
     tokens::IssuerKeys,
+    webhooks::Hooks,
 };
 
 /// The bound on the bodies of all requests and replies together, but for the replies to devices.
@@ -83,6 +86,8 @@ pub(crate) struct Service {
     /// As it is on the disk. It changes just after the commit that changes it.
     pub charter: watch::Receiver<Arc<Charter>>,
     pub inbox: Inbox,
+    pub links: Arc<Links>,
+    pub webhooks: Hooks,
     pub keyring: Arc<Keyring>,
     pub issuer_keys: Arc<IssuerKeys>,
     pub buffers: Budget,
@@ -141,6 +146,8 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(administer::stop_waiting))
         .routes(routes!(backup::backup))
         .routes(routes!(export::source, export::drain))
+        .routes(routes!(webhooks::list_webhooks, webhooks::add_webhook))
+        .routes(routes!(webhooks::remove_webhook))
         .routes(routes!(sealing::seal))
         .routes(routes!(sealing::doubts))
         .routes(routes!(inspect::openapi))

@@ -19,20 +19,21 @@ use crate::{
     budget::Share,
     connection_limit::ConnectionLimit,
     driver::Inbox,
+    http::Service,
     network,
     socket::{Socket, within},
-    tls,
+    tls, webhooks,
 };
 
 /// Receives from every edge that dials this one.
-pub(crate) async fn accept_links(listener: TcpListener, links: Arc<Links>, inbox: Inbox) {
+pub(crate) async fn accept_links(listener: TcpListener, service: Arc<Service>) {
     // Only for handshakes: edges trust each other, and how many there are may change.
     let limit = ConnectionLimit::new(256);
     loop {
         let (stream, place) = limit.admit(&listener).await;
-        let (limit, links, inbox) = (limit.clone(), links.clone(), inbox.clone());
+        let (limit, service) = (limit.clone(), service.clone());
         tokio::spawn(async move {
-            if let Err(error) = serve(stream, place, &limit, &links, &inbox).await {
+            if let Err(error) = serve(stream, place, &limit, &service).await {
                 tracing::debug!(%error, "a link from another edge ended");
             }
         });
@@ -43,9 +44,9 @@ async fn serve(
     stream: TcpStream,
     place: Share,
     limit: &ConnectionLimit,
-    links: &Links,
-    inbox: &Inbox,
+    service: &Service,
 ) -> io::Result<()> {
+    let Service { links, inbox, .. } = service;
     let (mut stream, peer) = tokio::select! {
         identified = within(PATIENCE, identify(stream, links)) => identified?,
         () = limit.crowding() => {
@@ -56,6 +57,10 @@ async fn serve(
     drop(place);
     if stream.get_ref().1.alpn_protocol() == Some(tls::SEAL_KEYS_ALPN) {
         return super::seal_keys::give(stream, peer, links).await;
+    }
+    if stream.get_ref().1.alpn_protocol() == Some(tls::WEBHOOKS_ALPN) {
+        let check_peer = || links.directory.check(peer);
+        return webhooks::exchange::answer(&mut stream, peer.seat, service, check_peer).await;
     }
     let (reader, writer) = tokio::io::split(&mut stream);
     let outcome = tokio::select! {

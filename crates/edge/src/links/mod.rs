@@ -13,20 +13,23 @@ mod frame;
 mod hello;
 mod seal_keys;
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 pub(crate) use accept::accept_links;
 pub(crate) use dial::{Letter, Outbox};
 pub(crate) use directory::Directory;
+use driftwood_protocol::EdgeId;
 pub(crate) use frame::Label;
 pub(crate) use hello::Hello;
 pub(crate) use seal_keys::fetch_seal_keys;
+use tokio::io::AsyncWriteExt;
 
 use crate::{
     keyring::Keyring,
     metrics::Metrics,
     network::{Network, Stream},
     socket::Socket,
+    tls,
 };
 
 /// The longest that either end of a healthy link stays silent. Hellos come more often, so only the
@@ -49,6 +52,18 @@ pub(crate) struct Links {
 }
 
 impl Links {
+    /// Opens a connection beside the link to an edge. `purpose` is its ALPN name.
+    pub async fn dial_aside(&self, to: EdgeId, purpose: &[u8]) -> io::Result<Box<dyn Stream>> {
+        let member = self.directory.find(to).ok_or(io::ErrorKind::NotFound)?;
+        let socket = self.socket(self.network.dial(to, &member.peer).await?);
+        let connector = self.keyring.keys().tls.dial_links.clone();
+        let name = tls::server_name(to, member.tenure);
+        let mut stream = connector.with_alpn(vec![purpose.into()]).connect(name, socket).await?;
+        self.hello.exchange(&self.directory.own, &mut stream).await?;
+        stream.flush().await?;
+        Ok(Box::new(stream))
+    }
+
     fn socket(&self, stream: Box<dyn Stream>) -> Socket {
         Socket::new(stream, self.metrics.link_wire.clone(), Some(PATIENCE), PATIENCE)
     }

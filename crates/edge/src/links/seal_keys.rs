@@ -44,14 +44,7 @@ pub(crate) async fn fetch_seal_keys(
 
 /// What comes is believed only as far as the charter has its fingerprints.
 async fn fetch(links: Arc<Links>, from: EdgeId) -> io::Result<()> {
-    let member = links.directory.find(from).ok_or(io::ErrorKind::NotFound)?;
-    let socket = links.socket(links.network.dial(from, &member.peer).await?);
-    let connector = links.keyring.keys().tls.dial_links.clone();
-    let name = tls::server_name(from, member.tenure);
-    let mut stream =
-        connector.with_alpn(vec![tls::SEAL_KEYS_ALPN.into()]).connect(name, socket).await?;
-    links.hello.exchange(&links.directory.own, &mut stream).await?;
-    stream.flush().await?;
+    let stream = links.dial_aside(from, tls::SEAL_KEYS_ALPN).await?;
     let mut keys = String::new();
     stream.take(KEYS_BYTES_MAX).read_to_string(&mut keys).await?;
     spawn_blocking(move || links.keyring.take_seal_keys(&keys)).await?.map_err(io::Error::other)

@@ -43,6 +43,7 @@ use crate::{
     packs::Packs,
     public_certificate::PublicCertificate,
     tokens::IssuerKeys,
+    webhooks,
 };
 
 /// How long open requests get to finish when the edge stops.
@@ -61,7 +62,6 @@ pub struct Server {
     url: String,
     folder: ClusterFolder,
     service: Arc<Service>,
-    links: Arc<Links>,
     clients: tokio::task::JoinHandle<()>,
     /// Taken when it has been joined.
     core: Option<JoinHandle<Result<(), ServeError>>>,
@@ -105,11 +105,22 @@ impl Server {
         let keyring = Arc::new(Keyring::load(&folder, seat, charter.clone())?);
         let metrics = Metrics::new();
         let packs = Arc::new(Packs::new(data.clone(), metrics.clone()));
+        let network = options.network.clone().unwrap_or_else(|| Arc::new(Direct));
+        let stopping = CancellationToken::new();
+        let links = Arc::new(Links {
+            hello: Hello::new(seat, file),
+            directory: Directory::new(seat, charter.clone(), stopping.clone()),
+            network: network.clone(),
+            keyring: keyring.clone(),
+            metrics: metrics.clone(),
+        });
         let service = Arc::new(Service {
             cluster: file.id,
             seat,
             charter: charter.clone(),
             inbox,
+            links: links.clone(),
+            webhooks: Default::default(),
             keyring: keyring.clone(),
             issuer_keys: Arc::new(IssuerKeys::load(&data)),
             admission_control: AdmissionControl::default(),
@@ -117,7 +128,7 @@ impl Server {
             retry_slots: RetrySlots::new(Instant::now()),
             snapshots: http::Snapshots::of(data.clone()),
             surveyor: Surveyor::new(keyring.clone()),
-            network: options.network.clone().unwrap_or_else(|| Arc::new(Direct)),
+            network,
             packs: packs.clone(),
             packs_at,
             origins,
@@ -128,14 +139,7 @@ impl Server {
             // Many JSON readers hold only 53 bits.
             run: rand::random_range(..1 << 53),
             was_asked_to_stop: false.into(),
-            stopping: CancellationToken::new(),
-        });
-        let links = Arc::new(Links {
-            hello: Hello::new(seat, file),
-            directory: Directory::new(seat, charter.clone(), service.stopping.clone()),
-            network: service.network.clone(),
-            keyring: keyring.clone(),
-            metrics: service.metrics.clone(),
+            stopping,
         });
 
         let tenure = file.tenure(seat);
@@ -176,11 +180,12 @@ impl Server {
             }
         };
         runtime.spawn(service.issuer_keys.clone().keep_current(charter.clone()));
+        runtime.spawn(webhooks::supervise(service.clone(), data.clone()));
         if let Some(certificate) = service.public_certificate.clone() {
             runtime.spawn(certificate.keep_current());
         }
         if let Some(listener) = peers {
-            runtime.spawn(links::accept_links(listener, links.clone(), service.inbox.clone()));
+            runtime.spawn(links::accept_links(listener, service.clone()));
             runtime.spawn(links::fetch_seal_keys(links.clone(), charter.clone()));
             runtime.spawn(repairs::log_repairs(service.clone()));
             runtime.spawn(keep_file_current(folder.clone(), charter));
@@ -188,7 +193,7 @@ impl Server {
         let clients = runtime.spawn(http::accept_clients(clients, service.clone()));
         tracing::info!(edge = seat.0, url, data = %data.display(), "serving");
         drop(entered);
-        Ok(Self { url, folder, service, links, clients, core: Some(core), runtime })
+        Ok(Self { url, folder, service, clients, core: Some(core), runtime })
     }
 
     /// The base of the edge's HTTP API.
@@ -219,7 +224,7 @@ impl Server {
         }
         self.service.inbox.stop();
         core.join().unwrap_or(Err(ServeError::Panicked))?;
-        match self.links.directory.was_replaced() {
+        match self.service.links.directory.was_replaced() {
             true => Err(ServeError::Replaced(self.service.seat.0)),
             false => Ok(()),
         }

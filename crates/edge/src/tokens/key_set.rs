@@ -1,21 +1,17 @@
 //! An outside issuer's public keys: a JWK set (RFC 7517), and how it is fetched.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use driftwood_dial::{Names, proxy_from_environment, tls_settings, tunnel};
+use driftwood_dial::Names;
 use jsonwebtoken::{
     Algorithm, DecodingKey,
     jwk::{AlgorithmParameters, EllipticCurve, Jwk, KeyAlgorithm, KeyOperations, PublicKeyUse},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
-use ureq::{
-    Agent,
-    http::Uri,
-    tls::{Certificate, RootCerts},
-};
 
 use super::{TokenError, jwt::Jwt};
+use crate::outside;
 
 const BYTES_MAX: u64 = 1 << 20;
 /// A token without a `kid` is tried against each.
@@ -39,22 +35,12 @@ pub(super) struct Key {
 impl KeySet {
     /// Fetches the set at `uri`, trusting the system's CAs. It blocks. The error says what went wrong.
     pub fn fetch(uri: &str) -> Result<Self, String> {
-        let is_local = is_local(uri)?;
-        let roots = rustls_native_certs::load_native_certs().certs;
-        let roots = Vec::from_iter(roots.iter().map(|der| Certificate::from_der(der).to_owned()));
-        let proxy = proxy_from_environment().filter(|_| !is_local);
-        let config = Agent::config_builder()
-            .tls_config(tls_settings().root_certs(RootCerts::new_with_certs(&roots)).build())
-            .proxy(proxy.as_deref().map(tunnel).transpose()?)
-            .max_redirects(0)
-            .http_status_as_error(false)
-            .timeout_global(Some(FETCH_TIME_MAX));
-        let names = Names::shared();
+        let agent = outside::agent_for(uri, FETCH_TIME_MAX)?;
         let failed = |error: ureq::Error| {
-            names.note_failure_at(uri);
+            Names::shared().note_failure_at(uri);
             error.to_string()
         };
-        let response = names.agent(config.build()).get(uri).call().map_err(failed)?;
+        let response = agent.get(uri).call().map_err(failed)?;
         if response.status() != 200 {
             return Err(format!("it answered {}", response.status()));
         }
@@ -145,17 +131,5 @@ impl Key {
 impl PartialEq for Key {
     fn eq(&self, other: &Self) -> bool {
         self.jwk == other.jwk
-    }
-}
-
-/// Whether `uri` is on this machine. Fails unless the network cannot alter what comes from it.
-fn is_local(uri: &str) -> Result<bool, String> {
-    let uri: Uri = uri.parse().unwrap_or_default();
-    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
-    let is_local = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-    match uri.scheme_str() {
-        Some("https") => Ok(is_local),
-        Some("http") if is_local => Ok(true),
-        _ => Err("keys are fetched only from an https:// URL, or by http:// from loopback".into()),
     }
 }

@@ -16,6 +16,7 @@ mod seals;
 mod settings;
 mod trust;
 mod versions;
+mod webhooks;
 
 pub use coordinator::{
     Coordinator, CoordinatorError, Goal, LedgerCopy, Newcomer, Progress, Testimony,
@@ -31,6 +32,7 @@ use serde::{Deserialize, Serialize};
 pub use settings::Settings;
 pub use trust::{Keys, Revocations, Secrets};
 pub use versions::{Proposal, Versions};
+pub use webhooks::{Webhook, Webhooks};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Layout, OpenError, Storage, storage::Space, stored};
@@ -43,6 +45,8 @@ const ENDORSEMENTS: &[u8] = b"endorsements";
 const ISSUERS: &[u8] = b"issuers";
 /// The record of the settings. It is absent until one is set.
 const SETTINGS: &[u8] = b"settings";
+/// The record of the webhooks. It is absent until one is added.
+const WEBHOOKS: &[u8] = b"webhooks";
 
 /// The cluster's settings. The default is empty, so a change may leave out the other parts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -74,6 +78,9 @@ pub struct Charter {
     pub issuers: Issuers,
     /// What an operator has tuned.
     pub settings: Settings,
+    /// Where the rows of views are posted. They hold secrets, so the charter's JSON leaves them out.
+    #[serde(skip)]
+    pub webhooks: Webhooks,
 }
 
 impl Charter {
@@ -91,6 +98,8 @@ impl Charter {
         let issuers = issuers.transpose().map_err(damaged)?.unwrap_or_default();
         let settings = disk.get(&Space::Charter.key(&[SETTINGS])).map(|it| stored::decode(&it));
         let settings = settings.transpose().map_err(damaged)?.unwrap_or_default();
+        let webhooks = disk.get(&Space::Charter.key(&[WEBHOOKS])).map(|it| stored::decode(&it));
+        let webhooks = webhooks.transpose().map_err(damaged)?.unwrap_or_default();
         Ok(Some(Self {
             layout,
             roster,
@@ -105,6 +114,7 @@ impl Charter {
             endorsements,
             issuers,
             settings,
+            webhooks,
         }))
     }
 
@@ -123,6 +133,7 @@ impl Charter {
             endorsements,
             issuers,
             settings,
+            webhooks,
         } = self;
         let first = (layout, roster, election, versions, seals, keys, revoked, restoration);
         disk.put(&Space::Charter.key(&[]), &stored::encode(&first));
@@ -138,11 +149,18 @@ impl Charter {
         if !settings.is_empty() {
             disk.put(&Space::Charter.key(&[SETTINGS]), &stored::encode(settings));
         }
+        if !webhooks.is_empty() {
+            disk.put(&Space::Charter.key(&[WEBHOOKS]), &stored::encode(webhooks));
+        }
     }
 
     /// Equal for equal charters.
     pub fn digest(&self) -> u64 {
-        xxh3_64(&stored::encode(self))
+        let digest = xxh3_64(&stored::encode(self));
+        match self.webhooks.is_empty() {
+            true => digest,
+            false => xxh3_64_with_seed(&stored::encode(&self.webhooks), digest),
+        }
     }
 
     /// A number that grows whenever an edge comes, goes or moves.
@@ -190,6 +208,7 @@ impl Lattice for Charter {
             | self.endorsements.merge(&other.endorsements)
             | self.issuers.merge(&other.issuers)
             | self.settings.merge(&other.settings)
+            | self.webhooks.merge(&other.webhooks)
             | self.revoked.merge(&other.revoked)
             | self.seals.merge(&other.seals)
             | self.election.merge_after(&self.layout, &other.election)

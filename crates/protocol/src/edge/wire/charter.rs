@@ -31,6 +31,10 @@ impl Wire for SentCharter {
             endorsements: write(&charter.endorsements),
             issuers: write(&charter.issuers),
             settings: write(&charter.settings),
+            webhooks: match charter.webhooks.is_empty() {
+                true => bytes::Bytes::new(),
+                false => write(&charter.webhooks),
+            },
         }
     }
 
@@ -52,6 +56,7 @@ impl Wire for SentCharter {
             endorsements: part(proto.endorsements)?,
             issuers: part(proto.issuers)?,
             settings: part(proto.settings)?,
+            webhooks: part(proto.webhooks)?,
         };
         Ok(Self { charter, digest: proto.digest, has_unreadable_sql })
     }

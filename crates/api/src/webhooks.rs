@@ -1,0 +1,76 @@
+//! Webhooks: how an administrator names one, and how its deliveries are going.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::ClusterStatus;
+
+/// After which `status` fails.
+const OVERDUE_S: u64 = 300;
+
+/// A webhook, as only an administrator sees it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Webhook {
+    /// Each row that enters this view is an event.
+    pub view: String,
+    /// Where events are posted: `https`, or `http` on loopback.
+    pub url: String,
+    /// `whsec_`, and the base64 of 24 to 64 random bytes. It signs each request.
+    pub secret: String,
+}
+
+/// Names a webhook.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WebhookId {
+    /// Sixteen hexadecimal digits.
+    pub id: String,
+}
+
+/// How a webhook is doing at one of the edges that send it. It never has the address.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WebhookStatus {
+    /// The webhook's id.
+    pub id: String,
+    /// Its view.
+    pub view: String,
+    /// Events that the receiver is not known to have taken.
+    pub waiting: u64,
+    /// How long the oldest has waited at this edge.
+    pub waited_s: u64,
+    /// Why the last attempt failed, while events wait.
+    pub last_failure: Option<String>,
+    /// Why this edge cannot record new events, if that is so.
+    pub blocked_by: Option<String>,
+}
+
+fn all(survey: &ClusterStatus) -> impl Iterator<Item = &WebhookStatus> {
+    survey.edges.iter().flat_map(|edge| &edge.status).flat_map(|it| &it.webhooks)
+}
+
+/// A line for each webhook with something to tell, from the edge where it is worst.
+pub(super) fn note(survey: &ClusterStatus) -> Option<String> {
+    let mut worst =
+        Vec::from_iter(all(survey).filter(|it| it.waiting > 0 || it.blocked_by.is_some()));
+    worst.sort_by_key(|it| {
+        let gravity = (it.blocked_by.is_some(), it.last_failure.is_some(), it.waiting);
+        (&it.id, std::cmp::Reverse(gravity))
+    });
+    worst.dedup_by_key(|it| &it.id);
+    let lines = Vec::from_iter(worst.into_iter().map(describe));
+    (!lines.is_empty()).then(|| lines.join("\n"))
+}
+
+fn describe(status: &WebhookStatus) -> String {
+    let WebhookStatus { id, view, waiting, waited_s, last_failure, blocked_by } = status;
+    let mut line = format!(
+        "Events that wait for webhook {id} on {view}: {waiting}. The oldest has waited {waited_s} s."
+    );
+    line.extend(last_failure.iter().map(|why| format!(" The last attempt failed: {why}.")));
+    line.extend(blocked_by.iter().map(|why| format!(" New rows are not recorded: {why}.")));
+    line
+}
+
+pub(super) fn is_stalled(survey: &ClusterStatus) -> bool {
+    all(survey).any(|it| it.waited_s >= OVERDUE_S || it.blocked_by.is_some())
+}

@@ -1,0 +1,80 @@
+//! When this edge posts the events that wait.
+//!
+//! No sender is elected. Each posts once its events have waited for its turn, with no news of a delivery
+//! from a sender ahead of it. So it does not matter why that one is of no use: it may be dead, cut off
+//! from the cluster, or cut off from the receiver alone.
+
+use std::{
+    convert::Infallible,
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
+
+use futures_util::future::join_all;
+use tokio::time::sleep;
+
+use super::{
+    Hook, POLL, event::Event, lock, name_of, now_s, queue::QueueError, receiver::Receiver,
+};
+
+/// How long a sender waits for each one that is ahead of it.
+const TURN: Duration = Duration::from_secs(10);
+/// How long events wait for another sender to say whether they are delivered already.
+const RECEIPT_WAIT: Duration = Duration::from_secs(3);
+const REQUESTS_AT_ONCE: u32 = 8;
+const BACKOFF_MIN: Duration = Duration::from_secs(1);
+const BACKOFF_MAX: Duration = Duration::from_secs(30);
+
+/// `rank` is the number of senders that are ahead of this edge.
+pub(super) async fn deliver(hook: &Hook, rank: usize) -> Result<Infallible, QueueError> {
+    let receiver = Receiver::new(hook.webhook.clone());
+    let (mut idle_at, mut told_at, mut backoff) = (Instant::now(), Instant::now(), Duration::ZERO);
+    let mut told = 0;
+    loop {
+        // A receiver that is failing gets one request at a time.
+        let count = if backoff.is_zero() { REQUESTS_AT_ONCE } else { 1 };
+        let waiting = hook.with_queue(move |queue| queue.next(count)).await?;
+        if waiting.is_empty() {
+            (idle_at, backoff) = (Instant::now(), Duration::ZERO);
+        }
+        if told != hook.told.load(Relaxed) {
+            (told, told_at) = (hook.told.load(Relaxed), Instant::now());
+        }
+        let has_turn = idle_at.max(*lock(&hook.relieved_at)).elapsed() >= TURN * rank as u32;
+        // A wiped edge takes every row of the view for new. Another sender's receipt corrects that.
+        let is_alone = idle_at.max(told_at).elapsed() >= RECEIPT_WAIT;
+        let due = waiting.into_iter().filter(|it| has_turn && (it.position <= told || is_alone));
+        let due = Vec::from_iter(due.map(|it| it.event));
+        if due.is_empty() {
+            sleep(POLL).await;
+        } else if attempt(hook, &receiver, due).await? {
+            *lock(&hook.delivered_at) = Some(Instant::now());
+            backoff = Duration::ZERO;
+        } else {
+            backoff = (backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
+            sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+        }
+    }
+}
+
+/// Posts `events` side by side. Says whether the receiver took any.
+async fn attempt(hook: &Hook, receiver: &Receiver, events: Vec<Event>) -> Result<bool, QueueError> {
+    let outcomes = join_all(events.iter().map(|event| receiver.post(event.clone()))).await;
+    let (mut delivered, mut failed, mut failure) = (Vec::new(), Vec::new(), None);
+    for (Event { key, .. }, outcome) in events.into_iter().zip(outcomes) {
+        let keys = if outcome.is_ok() { &mut delivered } else { &mut failed };
+        keys.push(key);
+        failure = outcome.err().or(failure);
+    }
+    let before = std::mem::replace(&mut lock(&hook.status).last_failure, failure.clone());
+    if let Some(why) = failure.filter(|why| Some(why) != before.as_ref()) {
+        tracing::warn!(
+            webhook = name_of(hook.id),
+            why,
+            "a webhook has failed, and will be tried again"
+        );
+    }
+    let has_delivered = !delivered.is_empty();
+    hook.with_queue(move |queue| queue.settle(&delivered, &failed, now_s())).await?;
+    Ok(has_delivered)
+}

@@ -1,0 +1,233 @@
+//! Webhooks: each row that enters a view is posted to a receiver, at least once.
+//!
+//! The charter lists the webhooks. Three edges, the *senders*, each watch the view and record its
+//! new rows in a queue on their own disks ([`watcher`], [`queue`]). They tell each other what waits
+//! and what is delivered ([`exchange`]). The first posts, and the others step in when nothing
+//! is delivered for a while ([`delivery`]).
+//!
+//! Invariant: an event stops waiting only when the receiver has answered 2xx for its key, at some
+//! edge. So a lost message, queue or edge can cause a repeat, and never a gap. See `journal/webhooks.md`.
+
+mod delivery;
+mod event;
+pub(crate) mod exchange;
+mod queue;
+mod receiver;
+mod watcher;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use driftwood_protocol::{Charter, EdgeId, Election, Webhook};
+use futures_util::future::try_join_all;
+use queue::{Queue, QueueError};
+use tokio::{
+    task::{JoinHandle, spawn_blocking},
+    time::{sleep, timeout},
+};
+pub(crate) use watcher::find_view;
+
+use crate::{api::WebhookStatus, http::Service};
+
+/// Before anything that has failed inside the cluster is tried again.
+const PAUSE: Duration = Duration::from_secs(1);
+/// How often a queue is asked for work, while it has none.
+const POLL: Duration = Duration::from_millis(200);
+
+/// The webhooks for which this edge has a queue, by id.
+#[derive(Default)]
+pub(crate) struct Hooks(Mutex<BTreeMap<u64, Arc<Hook>>>);
+
+/// What the tasks of one webhook share.
+struct Hook {
+    id: u64,
+    webhook: Webhook,
+    /// `None` while it cannot be opened.
+    queue: Arc<Mutex<Option<Queue>>>,
+    status: Mutex<WebhookStatus>,
+    /// When the receiver last took an event from this edge.
+    delivered_at: Mutex<Option<Instant>>,
+    /// When a sender ahead of this one last said that it is delivering.
+    relieved_at: Mutex<Instant>,
+    /// The position in the queue up to which some other sender has given a receipt.
+    told: AtomicI64,
+    /// Whether the last look at the view succeeded, so that the next finds every change since.
+    is_watching: AtomicBool,
+}
+
+/// How commands, metrics and files name a webhook.
+pub(crate) fn name_of(id: u64) -> String {
+    format!("{id:016x}")
+}
+
+/// The edges that send every webhook, in the order in which they take over. They are the keepers of
+/// one ledger, so they lie in different failure domains, and the cluster replaces one that stays silent.
+fn senders(charter: &Charter) -> Vec<EdgeId> {
+    Election::electors(&charter.layout).to_vec()
+}
+
+/// Runs the webhooks that this edge sends, or still has events for. Without any it only sleeps.
+pub(crate) async fn supervise(service: Arc<Service>, data: PathBuf) {
+    let folder_of = |id| data.join("webhooks").join(name_of(id));
+    let (mut charters, mut tasks) =
+        (service.charter.clone(), BTreeMap::<u64, JoinHandle<()>>::new());
+    loop {
+        let charter = charters.borrow_and_update().clone();
+        let is_sender = senders(&charter).contains(&service.seat);
+        tasks.retain(|_, task| !task.is_finished());
+        for (id, webhook) in charter.webhooks.iter() {
+            if !tasks.contains_key(&id) && (is_sender || folder_of(id).exists()) {
+                let hook = Arc::new(Hook::new(id, webhook.clone()));
+                tasks.insert(id, tokio::spawn(hook.run(service.clone(), folder_of(id))));
+            }
+        }
+        // A task deletes its own folder. These were removed while this edge was down.
+        for id in charter.webhooks.removed().filter(|id| !tasks.contains_key(id)) {
+            _ = fs::remove_dir_all(folder_of(id));
+        }
+        // A task may be ending just as the charter calls for it again.
+        let wait = if tasks.is_empty() { Duration::MAX } else { PAUSE };
+        if let Ok(Err(_core_has_ended)) = timeout(wait, charters.changed()).await {
+            return;
+        }
+    }
+}
+
+impl Hooks {
+    pub fn status(&self) -> Vec<WebhookStatus> {
+        lock(&self.0).values().map(|hook| lock(&hook.status).clone()).collect()
+    }
+
+    fn get(&self, id: u64) -> Option<Arc<Hook>> {
+        lock(&self.0).get(&id).cloned()
+    }
+}
+
+impl Hook {
+    fn new(id: u64, webhook: Webhook) -> Self {
+        let status =
+            WebhookStatus { id: name_of(id), view: webhook.view.clone(), ..Default::default() };
+        let (status, relieved_at) = (status.into(), Instant::now().into());
+        let (queue, delivered_at, told, is_watching) = Default::default();
+        Self { id, webhook, queue, status, delivered_at, relieved_at, told, is_watching }
+    }
+
+    /// Ends when the webhook is removed, or this edge is no sender and none of its events waits.
+    async fn run(self: Arc<Self>, service: Arc<Service>, folder: PathBuf) {
+        lock(&service.webhooks.0).insert(self.id, self.clone());
+        let mut charters = service.charter.clone();
+        while !charters.borrow().webhooks.is_removed(self.id) {
+            let present = senders(&charters.borrow());
+            let is_outdated =
+                |it: &Arc<Charter>| senders(it) != present || it.webhooks.is_removed(self.id);
+            let outcome = tokio::select! {
+                outcome = self.work(&service, &present, &folder) => outcome,
+                true = async { charters.wait_for(is_outdated).await.is_ok() } => continue,
+            };
+            let Err(error) = outcome else { break };
+            self.set_blocked(Some(error.to_string()));
+            // The other senders and the view fill a new queue again.
+            if error.is_damage() {
+                self.delete_queue(&folder).await;
+            }
+            sleep(PAUSE).await;
+        }
+        self.delete_queue(&folder).await;
+        lock(&service.webhooks.0).remove(&self.id);
+    }
+
+    async fn work(
+        &self,
+        service: &Service,
+        senders: &[EdgeId],
+        folder: &Path,
+    ) -> Result<(), QueueError> {
+        self.open_queue(folder).await?;
+        // An edge alone has no receipt to wait for.
+        self.told.store(if senders == [service.seat] { i64::MAX } else { 0 }, Relaxed);
+        let rank = senders.iter().position(|&edge| edge == service.seat);
+        let others = senders.iter().filter(|&&edge| edge != service.seat);
+        let offers = try_join_all(others.map(|&to| exchange::keep_told(self, to, &service.links)));
+        tokio::select! {
+            Err(error) = offers => Err(error),
+            Err(error) = watcher::watch(self, &service.inbox), if rank.is_some() => Err(error),
+            Err(error) = delivery::deliver(self, rank.unwrap_or(senders.len())) => Err(error),
+            outcome = self.keep_tidy(rank.is_some()) => outcome,
+        }
+    }
+
+    /// Forgets old deliveries, and keeps the status current. At a former sender it ends once nothing waits.
+    async fn keep_tidy(&self, is_sender: bool) -> Result<(), QueueError> {
+        loop {
+            let backlog = self.with_queue(|queue| queue.tidy(now_s())).await?;
+            {
+                let mut status = lock(&self.status);
+                (status.waiting, status.waited_s) = (backlog.events, backlog.waited_s);
+                status.last_failure.take_if(|_| backlog.events == 0);
+            }
+            if !is_sender && backlog.events == 0 {
+                return Ok(());
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Runs `work` off the network's threads, since it may wait for the disk.
+    async fn with_queue<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Queue) -> Result<T, QueueError> + Send + 'static,
+    ) -> Result<T, QueueError> {
+        let queue = self.queue.clone();
+        spawn_blocking(move || work(lock(&queue).as_mut().ok_or(QueueError::Closed)?)).await?
+    }
+
+    async fn open_queue(&self, folder: &Path) -> Result<(), QueueError> {
+        let (queue, folder, id) = (self.queue.clone(), folder.to_owned(), self.id);
+        let open = move || {
+            let mut queue = lock(&queue);
+            *queue = None;
+            Queue::open(&folder, id).map(|opened| *queue = Some(opened))
+        };
+        spawn_blocking(open).await?
+    }
+
+    async fn delete_queue(&self, folder: &Path) {
+        let (queue, folder) = (self.queue.clone(), folder.to_owned());
+        let delete = move || {
+            *lock(&queue) = None;
+            fs::remove_dir_all(folder)
+        };
+        if let Ok(Err(error)) = spawn_blocking(delete).await {
+            tracing::warn!(webhook = name_of(self.id), %error, "cannot delete a webhook's queue");
+        }
+    }
+
+    /// Says why new rows are not recorded, or that they are.
+    fn set_blocked(&self, why: Option<String>) {
+        let before = std::mem::replace(&mut lock(&self.status).blocked_by, why.clone());
+        if let Some(why) = why.filter(|why| Some(why) != before.as_ref()) {
+            tracing::warn!(
+                webhook = name_of(self.id),
+                why,
+                "a webhook's new rows are not recorded"
+            );
+        }
+    }
+}
+
+/// Only ages and signatures use the clock. No event is dropped by it.
+fn now_s() -> i64 {
+    jsonwebtoken::get_current_timestamp().cast_signed()
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

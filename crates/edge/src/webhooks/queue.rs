@@ -1,0 +1,339 @@
+//! One webhook's events on this edge's disk, in a SQLite file of their own.
+//!
+//! An event goes from waiting to delivered, and never back, so queues merge in any order. A delivered
+//! event keeps only its key, for as long as its row is in the view and a little longer. That is what
+//! tells a restarted or wiped edge which rows of the view are old news.
+
+use std::{fs, io, path::Path};
+
+use driftwood_wire::edge::WebhookOffer;
+use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
+
+use super::event::Event;
+
+/// An edge records no more rows while this much waits.
+const WAITING_BYTES_MAX: i64 = 32 << 20;
+/// How long a delivered key outlives its row. Another sender's view may be a little ahead or behind.
+const KEY_KEPT_S: i64 = 10 * 60;
+/// An offer ends with the event that takes it to this size.
+const OFFER_BYTES: usize = 256 << 10;
+
+/// `position` rises with each change that other senders must hear of. `body` is null once the event is
+/// delivered. `since` is when it began to wait, or else when it was delivered or its row left.
+const SCHEMA: &str = "
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    PRAGMA cache_size = -512;
+    PRAGMA journal_size_limit = 4000000;
+    BEGIN;
+    CREATE TABLE IF NOT EXISTS events (
+        position INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT NOT NULL UNIQUE, since INTEGER NOT NULL,
+        is_in_view INTEGER NOT NULL, failures INTEGER NOT NULL DEFAULT 0, body TEXT);
+    CREATE INDEX IF NOT EXISTS in_turn ON events (failures, position) WHERE body IS NOT NULL;
+    CREATE INDEX IF NOT EXISTS by_age ON events (since) WHERE body IS NOT NULL;
+    CREATE INDEX IF NOT EXISTS to_forget ON events (since) WHERE body IS NULL AND NOT is_in_view;
+    CREATE TABLE IF NOT EXISTS waiting AS SELECT 0 AS events, 0 AS bytes;
+    CREATE TRIGGER IF NOT EXISTS count_in AFTER INSERT ON events WHEN new.body IS NOT NULL
+        BEGIN UPDATE waiting SET events = events + 1, bytes = bytes + octet_length(new.body); END;
+    CREATE TRIGGER IF NOT EXISTS count_out AFTER DELETE ON events WHEN old.body IS NOT NULL
+        BEGIN UPDATE waiting SET events = events - 1, bytes = bytes - octet_length(old.body); END;
+    COMMIT;";
+
+pub(super) struct Queue {
+    database: Connection,
+    webhook: u64,
+    /// Another after each opening, since the file may have been lost or put back meanwhile. Never 0.
+    pub run: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum QueueError {
+    #[error("its queue cannot be read or written: {0}")]
+    Database(#[from] rusqlite::Error),
+    #[error("its queue cannot be made: {0}")]
+    Folder(#[from] io::Error),
+    #[error("its queue has a damaged event")]
+    Damaged,
+    #[error("its queue is not open")]
+    Closed,
+    #[error("the edge is stopping")]
+    Stopping(#[from] tokio::task::JoinError),
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) struct Backlog {
+    pub events: u64,
+    pub waited_s: u64,
+}
+
+/// The changes of a queue after some position.
+pub(super) struct News {
+    pub offer: WebhookOffer,
+    /// That of the last change in the offer.
+    pub position: i64,
+}
+
+/// An event that waits, at its position.
+pub(super) struct Waiting {
+    pub position: i64,
+    pub event: Event,
+}
+
+type Result<T> = std::result::Result<T, QueueError>;
+
+impl Queue {
+    pub fn open(folder: &Path, webhook: u64) -> Result<Self> {
+        fs::create_dir_all(folder)?;
+        // SQLite syncs only its own folder, and both that and its parent may be new.
+        for parent in folder.ancestors().skip(1).take(2) {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        let database = Connection::open(folder.join("queue.sqlite"))?;
+        database.execute_batch(SCHEMA)?;
+        Ok(Self { database, webhook, run: rand::random_range(1..u64::MAX) })
+    }
+
+    /// Records rows that are in the view. Says whether there was room for all that are new.
+    pub fn enter(&mut self, events: impl Iterator<Item = Event>, now_s: i64) -> Result<bool> {
+        let (transaction, mut has_room) = (self.database.transaction()?, true);
+        for event in events {
+            let sql = "UPDATE events SET is_in_view = TRUE WHERE key = ?";
+            if transaction.prepare_cached(sql)?.execute([&event.key])? == 0 {
+                has_room &= waiting_bytes(&transaction)? < WAITING_BYTES_MAX;
+                if has_room {
+                    insert(&transaction, &event.key, Some(&event.body), true, now_s)?;
+                }
+            }
+        }
+        transaction.commit()?;
+        Ok(has_room)
+    }
+
+    /// Notes that rows have left the view. Their events go on waiting.
+    pub fn leave(&mut self, events: impl Iterator<Item = Event>, now_s: i64) -> Result<()> {
+        let transaction = self.database.transaction()?;
+        let sql = format!("{LEAVE} key = ?2");
+        for event in events {
+            transaction.prepare_cached(&sql)?.execute(params![now_s, event.key])?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    /// Begins a new reading of the whole view, whose rows then [`enter`](Self::enter).
+    pub fn leave_all(&mut self, now_s: i64) -> Result<()> {
+        Ok(self.database.execute(&format!("{LEAVE} is_in_view"), [now_s]).map(drop)?)
+    }
+
+    /// Whether enough has been delivered from a full queue that the view is worth reading again.
+    pub fn has_ample_room(&self) -> Result<bool> {
+        Ok(waiting_bytes(&self.database)? <= WAITING_BYTES_MAX / 4 * 3)
+    }
+
+    /// The events to try next. Those that have failed least come first, so one that the receiver
+    /// always refuses holds up no other.
+    pub fn next(&self, count: u32) -> Result<Vec<Waiting>> {
+        let mut select = self.database.prepare_cached(
+            "SELECT position, key, body FROM events WHERE body IS NOT NULL
+             ORDER BY failures, position LIMIT ?",
+        )?;
+        let waiting = select.query_and_then([count], |row| {
+            Ok(Waiting { position: row.get(0)?, event: self.check(row.get(1)?, row.get(2)?)? })
+        })?;
+        waiting.collect()
+    }
+
+    /// Records how this edge's own attempts went.
+    pub fn settle(&mut self, delivered: &[String], failed: &[String], now_s: i64) -> Result<()> {
+        let transaction = self.database.transaction()?;
+        for key in delivered {
+            mark_delivered(&transaction, key, now_s)?;
+        }
+        for key in failed {
+            transaction
+                .execute("UPDATE events SET failures = failures + 1 WHERE key = ?", [key])?;
+        }
+        Ok(transaction.commit()?)
+    }
+
+    pub fn news_after(&self, mut position: i64) -> Result<News> {
+        let sql = "SELECT position, key, body FROM events WHERE position > ? ORDER BY position";
+        let mut select = self.database.prepare_cached(sql)?;
+        let mut rows = select.query([position])?;
+        let mut offer = WebhookOffer { webhook: self.webhook, ..Default::default() };
+        let mut bytes = 0;
+        while bytes < OFFER_BYTES
+            && let Some(row) = rows.next()?
+        {
+            let (key, body): (String, Option<String>) = (row.get(1)?, row.get(2)?);
+            position = row.get(0)?;
+            bytes += body.as_ref().unwrap_or(&key).len();
+            match body {
+                Some(body) => offer.waiting.push(self.check(key, body)?.body),
+                None => offer.delivered.push(key),
+            }
+        }
+        Ok(News { offer, position })
+    }
+
+    /// Takes another sender's news, even into a full queue: that sender has its own bound.
+    /// Returns the keys of its waiting events that are delivered already.
+    pub fn merge(&mut self, offer: WebhookOffer, now_s: i64) -> Result<Vec<String>> {
+        let transaction = self.database.transaction()?;
+        let mut delivered = Vec::new();
+        for key in &offer.delivered {
+            mark_delivered(&transaction, key, now_s)?;
+        }
+        for body in offer.waiting {
+            let Event { key, body } = Event::with_body(self.webhook, body);
+            match is_delivered(&transaction, &key)? {
+                None => insert(&transaction, &key, Some(&body), false, now_s)?,
+                Some(true) => delivered.push(key),
+                Some(false) => {}
+            }
+        }
+        transaction.commit()?;
+        Ok(delivered)
+    }
+
+    /// Forgets the delivered keys that are of no more use, and says what waits.
+    pub fn tidy(&mut self, now_s: i64) -> Result<Backlog> {
+        let sql = "DELETE FROM events WHERE body IS NULL AND NOT is_in_view AND since < ?";
+        self.database.prepare_cached(sql)?.execute([now_s - KEY_KEPT_S])?;
+        let sql =
+            "SELECT events, (SELECT min(since) FROM events WHERE body IS NOT NULL) FROM waiting";
+        let (events, oldest): (i64, Option<i64>) =
+            self.database.prepare_cached(sql)?.query_row([], |row| row.try_into())?;
+        let waited_s = oldest.map_or(0, |since| (now_s - since).max(0));
+        Ok(Backlog { events: events.cast_unsigned(), waited_s: waited_s.cast_unsigned() })
+    }
+
+    /// The key is the body's checksum.
+    fn check(&self, key: String, body: String) -> Result<Event> {
+        Some(Event::with_body(self.webhook, body))
+            .filter(|it| it.key == key)
+            .ok_or(QueueError::Damaged)
+    }
+}
+
+const LEAVE: &str =
+    "UPDATE events SET is_in_view = FALSE, since = iif(body IS NULL, ?1, since) WHERE";
+
+fn insert(
+    database: &Connection,
+    key: &str,
+    body: Option<&str>,
+    is_in_view: bool,
+    now_s: i64,
+) -> Result<()> {
+    let sql = "INSERT INTO events (key, body, is_in_view, since) VALUES (?, ?, ?, ?)";
+    database.prepare_cached(sql)?.execute(params![key, body, is_in_view, now_s])?;
+    Ok(())
+}
+
+/// `None` for a key that is not known.
+fn is_delivered(database: &Connection, key: &str) -> Result<Option<bool>> {
+    let mut select = database.prepare_cached("SELECT body IS NULL FROM events WHERE key = ?")?;
+    Ok(select.query_row([key], |row| row.get(0)).optional()?)
+}
+
+/// If that is news, the key moves to a new position, for the other senders to hear of.
+fn mark_delivered(database: &Connection, key: &str, now_s: i64) -> Result<()> {
+    if is_delivered(database, key)? == Some(true) {
+        return Ok(());
+    }
+    let sql = "DELETE FROM events WHERE key = ? RETURNING is_in_view";
+    let is_in_view = database.prepare_cached(sql)?.query_row([key], |row| row.get(0)).optional()?;
+    insert(database, key, None, is_in_view.unwrap_or(false), now_s)
+}
+
+fn waiting_bytes(database: &Connection) -> Result<i64> {
+    Ok(database.prepare_cached("SELECT bytes FROM waiting")?.query_row([], |row| row.get(0))?)
+}
+
+impl QueueError {
+    /// Whether the file will never be of use again.
+    pub fn is_damage(&self) -> bool {
+        use rusqlite::Error::{SqlInputError, SqliteFailure};
+        match self {
+            Self::Database(SqliteFailure(error, _) | SqlInputError { error, .. }) => {
+                matches!(error.code, ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase)
+            }
+            // What is left are values that do not have their columns' types.
+            Self::Database(_) | Self::Damaged => true,
+            Self::Folder(_) | Self::Closed | Self::Stopping(_) => false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::once;
+
+    use tempfile::TempDir;
+
+    use super::*;
+
+    fn queue() -> (TempDir, Queue) {
+        let data = tempfile::tempdir().unwrap();
+        let queue = Queue::open(&data.path().join("webhooks/1"), 1).unwrap();
+        (data, queue)
+    }
+
+    fn event(body: &str) -> Event {
+        Event::with_body(1, body.into())
+    }
+
+    fn bodies(queue: &Queue) -> Vec<String> {
+        queue.next(100).unwrap().into_iter().map(|it| it.event.body).collect()
+    }
+
+    #[test]
+    fn a_key_is_forgotten_only_once_it_is_delivered_and_its_row_has_long_left() {
+        let (_data, mut queue) = queue();
+        queue.enter(["waits", "stays", "goes"].map(event).into_iter(), 0).unwrap();
+        queue.settle(&[event("stays").key, event("goes").key], &[], 0).unwrap();
+        queue.leave(["waits", "goes"].map(event).into_iter(), 5).unwrap();
+        queue.tidy(KEY_KEPT_S + 5).unwrap();
+        assert_eq!(queue.news_after(0).unwrap().offer.delivered.len(), 2);
+
+        assert_eq!(queue.tidy(1_000_000).unwrap(), Backlog { events: 1, waited_s: 1_000_000 });
+        assert_eq!(queue.news_after(0).unwrap().offer.delivered, [event("stays").key]);
+        queue.leave_all(1_000_000).unwrap();
+        queue.enter(once(event("stays")), 1_000_000).unwrap();
+        assert_eq!(bodies(&queue), ["waits"]);
+    }
+
+    #[test]
+    fn a_full_queue_drops_nothing_and_takes_rows_again_when_it_has_room() {
+        let (_data, mut queue) = queue();
+        let large = |n| event(&format!("{n}{}", " ".repeat(WAITING_BYTES_MAX as usize / 2)));
+        assert!(!queue.enter((0..3).map(large), 0).unwrap());
+        assert_eq!(queue.tidy(0).unwrap().events, 2);
+        assert!(!queue.has_ample_room().unwrap());
+
+        queue.settle(&[large(0).key], &[], 0).unwrap();
+        assert!(queue.has_ample_room().unwrap() && queue.enter((0..3).map(large), 0).unwrap());
+        assert!(bodies(&queue) == [large(1).body, large(2).body]);
+    }
+
+    #[test]
+    fn a_delivery_wins_a_merge_in_either_order() {
+        let waiting = WebhookOffer { waiting: vec!["a".into()], ..Default::default() };
+        let delivered = WebhookOffer { delivered: vec![event("a").key], ..Default::default() };
+        for offers in [[&waiting, &delivered], [&delivered, &waiting]] {
+            let (_data, mut queue) = queue();
+            offers.into_iter().for_each(|it| drop(queue.merge(it.clone(), 0).unwrap()));
+            assert!(bodies(&queue).is_empty());
+            assert_eq!(queue.merge(waiting.clone(), 0).unwrap(), delivered.delivered);
+        }
+    }
+
+    #[test]
+    fn a_damaged_event_is_neither_sent_nor_offered() {
+        let (_data, mut queue) = queue();
+        queue.enter(once(event("a")), 0).unwrap();
+        queue.database.execute("UPDATE events SET body = 'b'", []).unwrap();
+        assert!(queue.next(1).is_err_and(|it| it.is_damage()));
+        assert!(queue.news_after(0).is_err_and(|it| it.is_damage()));
+    }
+}

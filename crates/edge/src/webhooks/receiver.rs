@@ -1,0 +1,99 @@
+//! One signed request to a webhook's receiver, in the form of the Standard Webhooks convention.
+
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+    thread,
+    time::Duration,
+};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use driftwood_dial::Names;
+use driftwood_protocol::Webhook;
+use ring::hmac;
+use tokio::sync::oneshot;
+use ureq::Agent;
+
+use super::{event::Event, now_s};
+use crate::outside;
+
+/// From looking up the name to the end of the answer.
+const ATTEMPT_TIME_MAX: Duration = Duration::from_secs(15);
+/// An answer is read only so that its connection can be used again.
+const ANSWER_BYTES_MAX: u64 = 64 << 10;
+
+#[derive(Clone)]
+pub(super) struct Receiver {
+    webhook: Arc<Webhook>,
+    /// Made by the first request's thread, since it reads the system's CAs.
+    agent: Arc<OnceLock<Result<Agent, &'static str>>>,
+}
+
+impl Receiver {
+    pub fn new(webhook: Webhook) -> Self {
+        Self { webhook: webhook.into(), agent: Arc::default() }
+    }
+
+    /// Succeeds on a 2xx. Operators read the error, so it has no part of the address.
+    pub async fn post(&self, event: Event) -> Result<(), String> {
+        // Not in the runtime's small pool, which a slow receiver would fill.
+        let (receiver, (sender, outcome)) = (self.clone(), oneshot::channel());
+        _ = thread::Builder::new().spawn(move || _ = sender.send(receiver.post_blocking(&event)));
+        outcome.await.unwrap_or_else(|_| Err("the edge could not start a thread".into()))
+    }
+
+    fn post_blocking(&self, event: &Event) -> Result<(), String> {
+        let (Webhook { url, secret, .. }, timestamp) = (&*self.webhook, now_s());
+        let agent = self.agent.get_or_init(|| outside::agent_for(url, ATTEMPT_TIME_MAX)).clone()?;
+        let request = agent
+            .post(url)
+            .content_type("application/json")
+            .header("webhook-id", &event.key)
+            .header("webhook-timestamp", timestamp)
+            .header("webhook-signature", sign(secret, event, timestamp));
+        let answer = request.send(&event.body).map_err(|error| {
+            Names::shared().note_failure_at(url);
+            describe(&error)
+        })?;
+        let status = answer.status();
+        let mut body = answer.into_body().into_with_config().limit(ANSWER_BYTES_MAX).reader();
+        _ = io::copy(&mut body, &mut io::sink());
+        if status.is_success() { Ok(()) } else { Err(format!("the receiver answered {status}")) }
+    }
+}
+
+fn sign(secret: &[u8], Event { key, body }: &Event, timestamp: i64) -> String {
+    let signed = format!("{key}.{timestamp}.{body}");
+    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), signed.as_bytes());
+    format!("v1,{}", BASE64_STANDARD.encode(tag))
+}
+
+/// Only the kind of an error, since its own text may name the host.
+fn describe(error: &ureq::Error) -> String {
+    const TLS: &str = "TLS failed; the system's CAs must vouch for the receiver's certificate";
+    match error {
+        ureq::Error::Timeout(_) => format!("no answer in {} s", ATTEMPT_TIME_MAX.as_secs()),
+        ureq::Error::HostNotFound => "the receiver's name was not found".into(),
+        ureq::Error::Tls(_) | ureq::Error::Rustls(_) => TLS.into(),
+        ureq::Error::Io(it) if it.get_ref().is_some_and(|it| it.is::<rustls::Error>()) => {
+            TLS.into()
+        }
+        ureq::Error::Io(it) => format!("cannot reach the receiver: {}", it.kind()),
+        _ => "the receiver or the proxy gave no valid answer".into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The expected value is from the Python package `standardwebhooks`.
+    #[test]
+    fn a_signature_is_that_of_the_convention() {
+        let event = Event { key: "msg_1".into(), body: r#"{"é":1}"#.into() };
+        assert_eq!(
+            sign(&[7; 24], &event, 1_700_000_000),
+            "v1,orn30ftvupeO4LC9TvwibGixjA9vSKf83SQcQZc5TOI="
+        );
+    }
+}
