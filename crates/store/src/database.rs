@@ -18,7 +18,7 @@ use rusqlite::{Connection, OpenFlags, Params, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::version::StoredVersion;
-use crate::{StoreError, folder, log, pages};
+use crate::{Held, StoreError, folder, log, pages};
 
 pub(crate) const FILE_NAME: &str = "driftwood.db";
 
@@ -55,7 +55,7 @@ const SCHEMA: &str = "
     CREATE TRIGGER replaced AFTER UPDATE ON entries WHEN typeof(old.value) = 'integer'
         BEGIN DELETE FROM large WHERE id = old.value; END;";
 
-type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]);
+pub(crate) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]);
 
 /// The connection. Calls join the open transaction, if [`Self::begin`] has started one.
 pub(crate) struct Database(Connection);
@@ -198,6 +198,27 @@ impl Database {
                 self.select(sql, [prefix], visit)
             }
         }
+    }
+
+    /// Whether there is an entry under `key`. Its value is not read.
+    pub(crate) fn has(&self, key: &[u8]) -> Result<bool, StoreError> {
+        Ok(self.0.prepare_cached("SELECT 1 FROM entries WHERE key = ?")?.exists([key])?)
+    }
+
+    /// The first `limit` keys under `prefix`.
+    pub(crate) fn keys(&self, prefix: &[u8], limit: usize) -> Result<Vec<Vec<u8>>, StoreError> {
+        let sql = "SELECT key FROM entries WHERE key >= ? ORDER BY key";
+        let mut statement = self.0.prepare_cached(sql)?;
+        let keys = statement.query_and_then([prefix], |row| Ok(blob(row, 0)?.to_vec()))?;
+        let is_beyond =
+            |key: &Result<Vec<u8>, _>| key.as_ref().is_ok_and(|it| !it.starts_with(prefix));
+        keys.take_while(|key| !is_beyond(key)).take(limit).collect()
+    }
+
+    pub(crate) fn apply(&self, writes: &Held) -> Result<(), StoreError> {
+        writes.iter().try_for_each(|(key, value)| {
+            value.map_or_else(|| self.delete(key), |value| self.put(key, value)).map(drop)
+        })
     }
 
     /// Checks the two keys between which a search for `key` ends.

@@ -1,8 +1,10 @@
-//! Writes that wait in memory for a disk that has no room for them.
+//! Writes that wait in memory: for a disk that has no room for them, or behind the redo log.
 
 use std::collections::BTreeMap;
 
 use driftwood_protocol::Storage;
+
+use crate::database::Visit;
 
 /// Each key's new value; `None` deletes it.
 #[derive(Default)]
@@ -17,6 +19,46 @@ impl Held {
     /// Storage that reads as `disk` would with these writes, and that adds its own to them.
     pub fn over<'a>(&'a mut self, disk: &'a mut dyn Storage) -> impl Storage + 'a {
         Over { held: self, disk }
+    }
+
+    /// Each key, in order, with its new value or `None`.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], Option<&[u8]>)> {
+        self.0.iter().map(|(key, value)| (key.as_slice(), value.as_deref()))
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// `None` if the key has not been written.
+    pub(crate) fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        self.0.get(key).map(Option::as_deref)
+    }
+
+    pub(crate) fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.0.insert(key.to_vec(), value.map(<[u8]>::to_vec));
+    }
+
+    pub(crate) fn extend(&mut self, later: Self) {
+        self.0.extend(later.0);
+    }
+
+    /// Visits the entries under `prefix` that `below` visits, as these writes leave them.
+    pub(crate) fn scan_over(&self, prefix: &[u8], visit: Visit, below: impl FnOnce(Visit)) {
+        let from_prefix = self.0.range(prefix.to_vec()..);
+        let mut written = from_prefix
+            .take_while(|(key, _)| key.starts_with(prefix))
+            .filter_map(|(key, value)| Some((key.as_slice(), value.as_deref()?)))
+            .peekable();
+        below(&mut |key, value| {
+            while let Some((key, value)) = written.next_if(|(earlier, _)| *earlier <= key) {
+                visit(key, value);
+            }
+            if !self.0.contains_key(key) {
+                visit(key, value);
+            }
+        });
+        written.for_each(|(key, value)| visit(key, value));
     }
 
     /// Makes the writes, and still holds them.
@@ -36,29 +78,15 @@ impl Storage for Over<'_> {
     }
 
     fn scan(&mut self, prefix: &[u8], visit: &mut dyn FnMut(&[u8], &[u8])) {
-        let held = &self.held.0;
-        let from_prefix = held.range(prefix.to_vec()..);
-        let mut written = from_prefix
-            .take_while(|(key, _)| key.starts_with(prefix))
-            .filter_map(|(key, value)| Some((key.as_slice(), value.as_deref()?)))
-            .peekable();
-        self.disk.scan(prefix, &mut |key, value| {
-            while let Some((key, value)) = written.next_if(|(earlier, _)| *earlier <= key) {
-                visit(key, value);
-            }
-            if !held.contains_key(key) {
-                visit(key, value);
-            }
-        });
-        written.for_each(|(key, value)| visit(key, value));
+        self.held.scan_over(prefix, visit, |visit| self.disk.scan(prefix, visit));
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.held.0.insert(key.to_vec(), Some(value.to_vec()));
+        self.held.set(key, Some(value));
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.held.0.insert(key.to_vec(), None);
+        self.held.set(key, None);
     }
 
     fn delete_prefix(&mut self, prefix: &[u8]) {

@@ -10,6 +10,7 @@ mod held;
 mod lock;
 mod log;
 mod pages;
+mod redo;
 mod salvage;
 mod seat;
 mod snapshot;
@@ -21,6 +22,7 @@ mod witness;
 
 pub use error::StoreError;
 pub use held::Held;
+pub use redo::Replay;
 pub use salvage::Wreck;
 pub use seat::Seat;
 pub use snapshot::{SNAPSHOT_FILE, snapshot, verify_snapshot};

@@ -4,6 +4,9 @@
 //! sound, is on disk, and no older copy of the folder will be vouched for again.
 //! Cost: one fsync a commit, and a second if the witness is on a disk and is to last.
 //!
+//! A busy store commits to its [redo log](crate::redo). A read then sees the transaction's writes
+//! over the log's, over the database.
+//!
 //! A folder of an earlier version is migrated at the start of each transaction, until one commits a
 //! write of the replica's. So a kill leaves it wholly old or wholly new, it can be read on a full
 //! disk, and no commit that only migrates makes the witness vouch for an old disk.
@@ -13,14 +16,19 @@ use std::path::{Path, PathBuf};
 
 use driftwood_protocol::{OpenError, STORAGE_VERSION, Start, Storage, migrate};
 
-use crate::database::Database;
+use crate::database::{Database, Visit};
 use crate::lock::{self, LockedFile};
+use crate::redo::RedoLog;
 use crate::version::refuse_newer;
 use crate::witness::{self, Head, Term, Witness, WitnessFlaw};
-use crate::{Seat, StoreError, folder, log};
+use crate::{Held, Seat, StoreError, folder, log};
 
 /// The empty key is in none of the protocol's spaces, so the store keeps its [`Head`] there.
 const HEAD_KEY: &[u8] = &[];
+/// A transaction that writes more than this goes straight to the database.
+const BUFFERED_BYTES_MAX: usize = 2 << 20;
+/// So does one that deletes so many of the database's keys at once.
+const PREFIX_KEYS_MAX: usize = 1000;
 
 /// [`Storage`] in a folder.
 ///
@@ -41,6 +49,14 @@ const HEAD_KEY: &[u8] = &[];
 /// ```
 pub struct Store {
     database: Database,
+    /// The id of the database's last commit.
+    database_head: Option<u128>,
+    redo: RedoLog,
+    /// What is committed, and only in the redo log.
+    logged: Held,
+    is_busy: bool,
+    /// The database must then judge each commit, or the log would take what never fits.
+    has_size_limit: bool,
     witness: Witness,
     vouched: bool,
     /// Of what is committed.
@@ -68,6 +84,11 @@ impl Default for Options {
 #[derive(Default)]
 struct Transaction {
     wrote: bool,
+    /// Its writes, until they are spilled.
+    buffered: Held,
+    buffered_bytes: usize,
+    /// The database's open transaction has the logged writes, and all of this one's.
+    is_spilled: bool,
     /// The first failure. Nothing more is read or written after it.
     poison: Option<StoreError>,
 }
@@ -101,7 +122,26 @@ impl Store {
         }
         let database = Database::open(&folder)?;
         let (version, transaction) = (database.version()?, Transaction::default());
-        let mut store = Self { database, witness, vouched: false, version, transaction, _lock };
+        let database_head = read_head(&database)?.map(|it| it.id);
+        let (redo, replay) = RedoLog::open(&folder, database_head, &witness.readings())?;
+        // The witness hears only of a commit that is synced, which no crash tears.
+        if replay.has_gap || replay.has_damaged_commit {
+            return Err(StoreError::DamagedLog);
+        }
+        let (logged, is_busy, vouched) = (replay.writes, false, false);
+        let mut store = Self {
+            database,
+            database_head,
+            redo,
+            logged,
+            is_busy,
+            has_size_limit: false,
+            witness,
+            vouched,
+            version,
+            transaction,
+            _lock,
+        };
         store.examine()?;
         if tail.has_id && !store.vouched {
             return Err(StoreError::DamagedLog);
@@ -130,6 +170,23 @@ impl Store {
     /// have gone back. A disk whose witness is merely lost, as after a reboot, is not disowned.
     pub fn is_disowned(&self) -> bool {
         !self.vouched && self.witness.knows_a_commit()
+    }
+
+    /// Says whether commits come many times a second, so that small ones should go to the redo log.
+    /// If not, this transaction's commit leaves everything in the database, even if it writes nothing.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.is_busy = is_busy && !self.has_size_limit;
+        self.transaction.wrote |= !is_busy && !self.logged.is_empty();
+    }
+
+    /// Whether some commits are only in the redo log, so that a [snapshot](crate::snapshot) would lack them.
+    pub fn has_logged(&self) -> bool {
+        !self.logged.is_empty()
+    }
+
+    /// Whether the next commit has anything to sync.
+    pub fn has_written(&self) -> bool {
+        self.transaction.wrote
     }
 
     /// Puts the transaction on disk, then updates the witness. Free if nothing was written.
@@ -170,12 +227,13 @@ impl Store {
             self.database.checkpoint();
             self.examine()
         });
-        self.transaction = Transaction { wrote: false, poison: recovered.err() };
+        self.transaction = Transaction { poison: recovered.err(), ..Transaction::default() };
     }
 
     /// Makes commits fail as on a full disk if they would grow the database beyond `bytes`.
     /// The log takes a few megabytes more. The limit lasts until the store is closed.
     pub fn limit_size(&mut self, bytes: u64) -> Result<(), StoreError> {
+        self.has_size_limit = true;
         self.database.limit_size(bytes)
     }
 
@@ -203,17 +261,25 @@ impl Store {
     }
 
     fn try_commit(&mut self, term: Term) -> Result<(), StoreError> {
-        let Transaction { wrote, poison } = std::mem::take(&mut self.transaction);
+        let head = self.transaction.wrote.then(|| self.witness.next_head());
+        if let Some(head) = head {
+            self.put(HEAD_KEY, &head.encode());
+            let Transaction { buffered, is_spilled, poison, .. } = &self.transaction;
+            if !is_spilled && poison.is_none() && self.redo.append(head.id, buffered)? {
+                self.logged.extend(std::mem::take(&mut self.transaction).buffered);
+                self.record(head, term);
+                return Ok(());
+            }
+            self.spill();
+        }
+        let Transaction { poison, .. } = std::mem::take(&mut self.transaction);
         if let Some(error) = poison {
             return Err(error);
         }
-        if !wrote {
-            // At most a migration is undone.
-            return self.database.roll_back();
-        }
-        let head = self.witness.next_head();
-        self.database.put(HEAD_KEY, &head.encode())?;
+        // At most a migration is undone.
+        let Some(head) = head else { return self.database.roll_back() };
         let has_shrunk = self.database.shrink()?;
+        self.redo.suspend();
         self.database.commit().inspect_err(|error| {
             // If only its fsync failed, the commit is whole in the log, where the next start would find it.
             if !matches!(error, StoreError::Full) {
@@ -223,20 +289,33 @@ impl Store {
         if std::mem::replace(&mut self.version, STORAGE_VERSION) != STORAGE_VERSION {
             self.database.allow_spilling(true)?;
         }
-        _ = self.witness.record(head.id, term);
-        self.vouched = true;
+        self.record(head, term);
+        (self.logged, self.database_head) = (Held::default(), Some(head.id));
+        self.redo.restart(head.id);
+        if !self.is_busy {
+            self.redo.remove_if_empty();
+        }
         if has_shrunk {
             self.database.checkpoint();
         }
         Ok(())
     }
 
+    fn record(&mut self, head: Head, term: Term) {
+        _ = self.witness.record(head.id, term);
+        self.vouched = true;
+    }
+
     fn examine(&mut self) -> Result<(), StoreError> {
         self.vouched = false;
         // A commit that failed may have reached the disk all the same.
         self.version = self.database.version()?;
-        let head = self.database.get(HEAD_KEY)?.and_then(|bytes| Head::decode(&bytes));
-        self.vouched = self.witness.examine(head);
+        let head = read_head(&self.database)?;
+        if std::mem::replace(&mut self.database_head, head.map(|it| it.id)) != self.database_head {
+            self.logged = Held::default();
+        }
+        let logged_head = self.logged.get(HEAD_KEY).flatten().and_then(Head::decode);
+        self.vouched = self.witness.examine(logged_head.or(head));
         Ok(())
     }
 
@@ -258,42 +337,116 @@ impl Store {
         self.database.allow_spilling(false)?;
         self.database.begin()?;
         self.database.set_current_version()?;
+        let wrote = self.transaction.wrote;
+        self.spill();
         if let Err(error) = migrate(self.version, self) {
             self.report_damage(if let OpenError::Damaged(what) = error { what } else { "record" });
         }
         // The migration's writes are not the replica's.
-        std::mem::take(&mut self.transaction).poison.map_or(Ok(()), Err)
+        self.transaction.wrote = wrote;
+        self.transaction.poison.take().map_or(Ok(()), Err)
+    }
+
+    /// Whether a write of this size is to wait in memory, for the redo log.
+    fn buffers(&mut self, bytes: usize) -> bool {
+        self.transaction.buffered_bytes += bytes;
+        self.is_busy
+            && self.version == STORAGE_VERSION
+            && !self.transaction.is_spilled
+            && self.transaction.buffered_bytes <= BUFFERED_BYTES_MAX
+    }
+
+    fn buffer(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.transaction.buffered.set(key, value);
+        self.transaction.wrote = true;
+    }
+
+    /// Has the rest of the transaction go straight to the database, after all that came before.
+    fn spill(&mut self) {
+        // Beginning a transaction may itself spill, for a migration.
+        if self.attempt(|_| Ok(())).is_some() && !self.transaction.is_spilled {
+            let Self { database, logged, transaction, .. } = self;
+            let buffered = std::mem::take(&mut transaction.buffered);
+            transaction.poison =
+                database.apply(logged).and_then(|()| database.apply(&buffered)).err();
+            transaction.is_spilled = true;
+        }
     }
 
     fn write(&mut self, call: impl FnOnce(&Database) -> Result<usize, StoreError>) {
+        self.spill();
         self.transaction.wrote |= self.attempt(call).is_some_and(|changed| changed > 0);
     }
-}
 
-impl Storage for Store {
-    fn get(&mut self, key: &[u8]) -> Option<Vec<u8>> {
-        self.attempt(|database| database.get(key)).flatten()
+    /// The writes that lie over the database, the latest first. A migration must have read them all.
+    fn overlays(&self) -> Option<[&Held; 2]> {
+        let Transaction { buffered, is_spilled, poison, .. } = &self.transaction;
+        (!is_spilled && poison.is_none() && self.version == STORAGE_VERSION)
+            .then_some([buffered, &self.logged])
     }
 
-    fn scan(&mut self, prefix: &[u8], visit: &mut dyn FnMut(&[u8], &[u8])) {
-        let mut visit = |key: &[u8], value: &[u8]| {
+    fn overlaid(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        self.overlays()?.into_iter().find_map(|writes| writes.get(key))
+    }
+
+    /// Visits what `below` finds under `prefix` in the database, as the overlays leave it.
+    fn scan_over(&self, prefix: &[u8], visit: Visit, below: impl FnOnce(Visit)) {
+        let visit: Visit = &mut |key, value| {
             if key != HEAD_KEY {
                 visit(key, value);
             }
         };
-        self.attempt(|database| database.scan(prefix, &mut visit));
+        let Some([buffered, logged]) = self.overlays() else { return below(visit) };
+        buffered.scan_over(prefix, visit, |visit| logged.scan_over(prefix, visit, below));
+    }
+}
+
+fn read_head(database: &Database) -> Result<Option<Head>, StoreError> {
+    Ok(database.get(HEAD_KEY)?.and_then(|bytes| Head::decode(&bytes)))
+}
+
+impl Storage for Store {
+    fn get(&mut self, key: &[u8]) -> Option<Vec<u8>> {
+        match self.overlaid(key) {
+            Some(value) => value.map(<[u8]>::to_vec),
+            None => self.attempt(|database| database.get(key)).flatten(),
+        }
+    }
+
+    fn scan(&mut self, prefix: &[u8], visit: &mut dyn FnMut(&[u8], &[u8])) {
+        if self.attempt(|_| Ok(())).is_some() {
+            let mut outcome = Ok(());
+            self.scan_over(prefix, visit, |visit| outcome = self.database.scan(prefix, visit));
+            self.transaction.poison = outcome.err();
+        }
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.write(|database| database.put(key, value));
+        match self.buffers(key.len() + value.len()) {
+            true => self.buffer(key, Some(value)),
+            false => self.write(|database| database.put(key, value)),
+        }
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.write(|database| database.delete(key));
+        if !self.buffers(key.len()) {
+            return self.write(|database| database.delete(key));
+        }
+        let is_there = self.overlaid(key).map(|value| value.is_some());
+        if is_there.or_else(|| self.attempt(|database| database.has(key))) == Some(true) {
+            self.buffer(key, None);
+        }
     }
 
     fn delete_prefix(&mut self, prefix: &[u8]) {
-        self.write(|database| database.delete_prefix(prefix));
+        let stored = self.buffers(0).then(|| self.attempt(|it| it.keys(prefix, PREFIX_KEYS_MAX)));
+        let Some(stored) = stored.flatten().filter(|keys| keys.len() < PREFIX_KEYS_MAX) else {
+            return self.write(|database| database.delete_prefix(prefix));
+        };
+        let mut keys = Vec::new();
+        let below = |visit: Visit| stored.iter().for_each(|key| visit(key, &[]));
+        self.scan_over(prefix, &mut |key, _| keys.push(key.to_vec()), below);
+        keys.iter().for_each(|key| self.buffer(key, None));
     }
 
     fn report_damage(&mut self, what: &'static str) {

@@ -11,7 +11,7 @@ use std::{
 
 use driftwood_protocol::Request;
 
-use super::inbox::Replier;
+use super::{inbox::Replier, pace::FULL_GROUP_SYNCS};
 use crate::{budget::Share, failure::Failure};
 
 /// A sync that has queued for this long is turned away. It may wait 1.5 s more once it is taken,
@@ -22,6 +22,8 @@ const SYNC_QUEUE_LIMIT: Duration = Duration::from_millis(400);
 #[derive(Default)]
 pub(super) struct Backlog {
     requests: VecDeque<Queued>,
+    /// Syncs that wait for the [pace](super::pace) to let their group go.
+    gathering: Vec<Queued>,
 }
 
 pub(super) struct Queued {
@@ -32,12 +34,28 @@ pub(super) struct Queued {
 }
 
 impl Backlog {
+    /// Whether [`Self::pop`] has nothing to give.
     pub fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }
 
+    pub fn is_gathering(&self) -> bool {
+        !self.gathering.is_empty()
+    }
+
+    pub fn has_full_group(&self) -> bool {
+        self.gathering.len() >= FULL_GROUP_SYNCS
+    }
+
     pub fn push(&mut self, queued: Queued) {
-        self.requests.push_back(queued);
+        match queued.request {
+            Request::Sync(..) => self.gathering.push(queued),
+            _ => self.requests.push_back(queued),
+        }
+    }
+
+    pub fn release_group(&mut self) {
+        self.requests.extend(self.gathering.drain(..));
     }
 
     /// The oldest request that is still worth answering.

@@ -18,6 +18,8 @@ pub(crate) struct Committed<'a> {
     pub(super) now: Millis,
     /// Why nothing can be written, if that is so.
     pub disk_failure: Option<&'a Failure>,
+    /// Whether some commits are only in the redo log.
+    pub(super) has_logged: bool,
 }
 
 impl Committed<'_> {
@@ -55,6 +57,11 @@ impl Committed<'_> {
             () => Refusal::Behind,
         };
         if is_stale && !allowed { Err(refusal.into()) } else { Ok(is_stale) }
+    }
+
+    /// Fails if the disk keeps the database from taking over the redo log.
+    pub fn check_database_is_whole(&self) -> Result<(), Failure> {
+        self.disk_failure.filter(|_| self.has_logged).cloned().map_or(Ok(()), Err)
     }
 
     /// Fails if the edge knows that it missed writes while its disk had failed.
@@ -178,7 +185,8 @@ mod tests {
         let (layout, disk) = (Layout::for_edges(1), &mut MemoryStorage::default());
         let edge = &mut Edge::open(app.into(), layout, EdgeId(0), start, disk, 0).unwrap();
         let feeds = &mut BTreeMap::new();
-        let mut committed = Committed { edge, feeds, now: 0, disk_failure: None };
+        let mut committed =
+            Committed { edge, feeds, now: 0, disk_failure: None, has_logged: false };
         let cursor = committed.feed(&Claims::default(), table).unwrap().head();
 
         committed.now += 2 * FEED_KEPT_MS;

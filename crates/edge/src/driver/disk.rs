@@ -4,12 +4,19 @@
 //! always opens on a frozen disk, so it opens on a full one too. Thawing commits the held writes,
 //! after which the same core carries on, with no second rebuild.
 
+use std::time::{Duration, Instant};
+
 use driftwood_protocol::{Start, Storage};
 use driftwood_store::{Held, Store, StoreError, Term, WitnessFlaw};
 
 /// The shell's keys lie beyond the protocol's spaces.
 pub(super) const CLUSTER_KEY: &[u8] = b"\xffcluster";
 const PROBE_KEY: &[u8] = b"\xffprobe";
+
+/// So many commits within a second make the store busy, so that it uses its redo log.
+const BUSY_COMMITS: u32 = 8;
+/// It then stays busy for this long. An edge at rest has everything in its database.
+const BUSY_FOR: Duration = Duration::from_secs(10);
 
 /// What the witness makes of a disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,11 +37,45 @@ pub(crate) struct Disk {
     store: Store,
     /// Only while frozen.
     held: Option<Held>,
+    /// The commits that have written something since `counted_from`.
+    commits: u32,
+    counted_from: Instant,
+    busy_until: Instant,
 }
 
 impl Disk {
     pub fn new(store: Store) -> Self {
-        Self { store, held: None }
+        let now = Instant::now();
+        Self { store, held: None, commits: 0, counted_from: now, busy_until: now }
+    }
+
+    /// Chooses between the redo log and the database, for the next commit.
+    pub fn begin_turn(&mut self, now: Instant) {
+        if self.commits >= BUSY_COMMITS {
+            self.busy_until = now + BUSY_FOR;
+        }
+        if now - self.counted_from >= Duration::from_secs(1) {
+            (self.commits, self.counted_from) = (0, now);
+        }
+        match now < self.busy_until {
+            true => self.store.set_busy(true),
+            false => self.checkpoint(),
+        }
+    }
+
+    /// Has the next commit leave everything in the database, unless nothing can be written.
+    pub fn checkpoint(&mut self) {
+        if !self.is_frozen() {
+            self.store.set_busy(false);
+        }
+    }
+
+    pub fn has_written(&self) -> bool {
+        self.store.has_written()
+    }
+
+    pub fn has_logged(&self) -> bool {
+        self.store.has_logged()
     }
 
     /// Forgets any held writes, and holds those that follow. Says how a core may start from here.
@@ -61,12 +102,14 @@ impl Disk {
 
     /// While frozen, this only checks that the reads were sound.
     pub fn commit(&mut self, term: Term) -> Result<(), StoreError> {
+        self.commits += u32::from(self.has_written());
         self.store.commit_for(term)
     }
 
     /// Commits the held writes, if there is room for them and for `spare_bytes` more.
     /// After an error the disk is still frozen, and still holds them.
     pub fn thaw(&mut self, spare_bytes: usize) -> Result<(), StoreError> {
+        self.store.set_busy(false);
         // With the held writes, never before them: any commit makes the witness vouch for the disk.
         self.held.iter().for_each(|held| held.write_to(&mut self.store));
         if spare_bytes > 0 {

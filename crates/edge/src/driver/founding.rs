@@ -14,6 +14,9 @@ use driftwood_protocol::Edge;
 use super::{Shell, disk::Provenance};
 use crate::cluster::Standing;
 
+/// An edge that is well reads its note at most this often.
+const REREAD_MS: u64 = 500;
+
 /// What an edge needs to judge its note.
 pub(super) struct Founding {
     /// Of the disk that this process started on, until the edge has caught up.
@@ -23,11 +26,13 @@ pub(super) struct Founding {
     /// The word that the present core has been founded on.
     pub honoured: Option<Standing>,
     has_warned: bool,
+    /// What the note said when it was last found to be right, and in which period of [`REREAD_MS`].
+    last_reading: Option<(Standing, u64)>,
 }
 
 impl Founding {
     pub fn new(provenance: Provenance, used_path: PathBuf) -> Self {
-        Self { provenance, used_path, honoured: None, has_warned: false }
+        Self { provenance, used_path, honoured: None, has_warned: false, last_reading: None }
     }
 
     fn allows(&self, standing: Standing, edge: &Edge) -> bool {
@@ -87,10 +92,17 @@ impl Shell {
 
     /// Brings the note up to date, before anything that rests on the edge's state leaves it.
     ///
-    /// It is read in each turn, so that a word which is given to an edge that is well does not stay
+    /// It is read again and again, so that a word which is given to an edge that is well does not stay
     /// to cover a later loss, and so that a write which has failed is tried again.
     pub(super) fn note_standing(&mut self, edge: &Edge) {
         let (folder, seat) = (&self.identity.folder, self.identity.seat);
+        let is_alone = !edge.is_catching_up() && edge.charter().layout.is_alone(seat);
+        let standing = if is_alone { Standing::Alone } else { Standing::NotAlone };
+        let reading = Some((standing, self.now() / REREAD_MS));
+        if self.founding.last_reading == reading && !edge.is_catching_up() {
+            return;
+        }
+        self.founding.last_reading = None;
         let (noted, founding) = (folder.standing(seat.0), &mut self.founding);
         // A word is used up only once it has had its effect, and that is on disk.
         let is_pending = match edge.is_catching_up() {
@@ -102,9 +114,8 @@ impl Shell {
         }
         if !edge.is_catching_up() && !self.disk.is_frozen() {
             founding.provenance = Provenance::Current;
+            founding.last_reading = reading.filter(|_| noted == standing);
         }
-        let is_alone = !edge.is_catching_up() && edge.charter().layout.is_alone(seat);
-        let standing = if is_alone { Standing::Alone } else { Standing::NotAlone };
         if noted == standing {
             return;
         }

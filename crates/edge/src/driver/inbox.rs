@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 
 use super::{
     Committed, Priority, Replies,
+    pace::FULL_GROUP_SYNCS,
     queue::{Lane, Receiver, Sender, Urgency, queue},
 };
 use crate::{
@@ -35,8 +36,6 @@ const REQUESTS: usize = 1024;
 const BUSY_QUEUED_REQUESTS: usize = 64;
 /// Syncs that wait for other edges each hold a connection, and may all be ready at once.
 const BUSY_OPEN_SYNCS: usize = 384;
-/// So many gain little by waiting for more.
-const FULL_GROUP_REQUESTS: usize = 16;
 const READS: usize = 256;
 /// Threshold reads and streams.
 const WAITS: usize = 1024;
@@ -73,6 +72,8 @@ pub(crate) enum Event {
     Read(Read),
     /// Someone is about to read, and should see all that the core has counted.
     Refresh,
+    /// Someone is about to copy the database, which should have all that is in the redo log.
+    Checkpoint,
     Stop,
 }
 
@@ -164,6 +165,12 @@ impl Inbox {
         self.look(&self.reads, move |committed| read.take().map(|read| read(committed))).await?
     }
 
+    /// Ends once the database itself has every earlier commit.
+    pub async fn checkpoint(&self) -> Result<(), Failure> {
+        self.send(Event::Checkpoint, None);
+        self.read(|committed| committed.check_database_is_whole()).await
+    }
+
     /// Runs `look` after each commit until it finds something, or this future is dropped.
     pub async fn wait<T: Send + 'static>(
         &self,
@@ -225,9 +232,11 @@ impl Inbox {
                 (lane, now_if(label.priority > Priority::NONE))
             }
             Event::Request(request, ..) if matches!(**request, Request::Sync(..)) => {
-                (Lane::Bulk, now_if(self.queued_requests() >= FULL_GROUP_REQUESTS))
+                (Lane::Bulk, now_if(self.queued_requests() >= FULL_GROUP_SYNCS))
             }
-            Event::Request(..) | Event::Read(_) | Event::Refresh => (Lane::Other, Urgency::Now),
+            Event::Request(..) | Event::Read(_) | Event::Refresh | Event::Checkpoint => {
+                (Lane::Other, Urgency::Now)
+            }
             Event::Stop => (Lane::Bulk, Urgency::Now),
         }
     }

@@ -181,9 +181,7 @@ impl Driver {
         std::thread::sleep(linger);
         let mut next = self.shell.events.queue.next(self.rest());
         let (began, mut count) = (Instant::now(), 0);
-        if next.is_some() {
-            self.shell.pace.note_turn(began);
-        }
+        self.shell.disk.begin_turn(began);
         while let Some((event, share)) = next {
             if self.handle(event, share).is_break() {
                 return (began, ControlFlow::Break(()));
@@ -196,7 +194,13 @@ impl Driver {
             }
             next = self.shell.events.queue.next(Duration::ZERO);
         }
-        self.shell.metrics.group_events.observe(count.into());
+        let Shell { pace, backlog, disk, metrics, .. } = &mut self.shell;
+        let is_due = pace.is_due(began, disk.has_written()) || backlog.has_full_group();
+        if is_due && (count > 0 || backlog.is_gathering()) {
+            pace.note_turn(began);
+            backlog.release_group();
+        }
+        metrics.group_events.observe(count.into());
         (began, ControlFlow::Continue(()))
     }
 
@@ -206,6 +210,9 @@ impl Driver {
             return Duration::ZERO;
         }
         self.shell.events.queue.pause(self.shell.pace.pause(Instant::now()));
+        if self.shell.backlog.is_gathering() {
+            return Duration::ZERO;
+        }
         let due_ms = self.edge.next_timer().saturating_sub(self.shell.now());
         Duration::from_millis(due_ms).min(Outage::PROBE_EVERY)
     }
@@ -223,7 +230,12 @@ impl Driver {
             }
             Event::Read(read) => shell.reads.push(read),
             Event::Refresh => self.edge.refresh(),
-            Event::Stop => return ControlFlow::Break(()),
+            Event::Checkpoint => shell.disk.checkpoint(),
+            Event::Stop => {
+                shell.backlog.release_group();
+                shell.disk.checkpoint();
+                return ControlFlow::Break(());
+            }
         }
         ControlFlow::Continue(())
     }
@@ -257,9 +269,14 @@ impl Driver {
 
     fn serve_reads(&mut self) {
         let now = self.shell.now();
-        let Shell { reads, feeds, outage, .. } = &mut self.shell;
-        let mut committed =
-            Committed { edge: &mut self.edge, feeds, now, disk_failure: outage.failure() };
+        let Shell { reads, feeds, outage, disk, .. } = &mut self.shell;
+        let mut committed = Committed {
+            edge: &mut self.edge,
+            feeds,
+            now,
+            disk_failure: outage.failure(),
+            has_logged: disk.has_logged(),
+        };
         committed.serve(reads);
         self.shell.is_indexing = self.edge.index_more(INDEXED_ROWS_PER_TURN);
     }
@@ -281,8 +298,9 @@ impl Shell {
         for output in outputs {
             match output {
                 Output::Pack { id, bytes } => self.packs.keep(id, &bytes),
-                Output::Send { to, message, is_batches } => {
-                    let label = Label { is_batches, priority: self.hurry.priority_to(to) };
+                Output::Send { to, message, is_batches, is_awaited } => {
+                    let own = if is_awaited { Priority::ROUND_TRIP } else { Priority::NONE };
+                    let label = Label { is_batches, priority: self.hurry.priority_to(to).max(own) };
                     letters.extend(self.outbox.address(to, message, label));
                 }
                 Output::Reply { id, response } => {

@@ -1,8 +1,9 @@
 //! When the next turn may begin.
 //!
 //! A turn costs a wake-up, an fsync and a packet to each peer, however little it holds. A device
-//! can wait for company, so under load turns are [`GAP`] apart. A server that writes in a loop
-//! cannot, so its request starts a turn at once, here and at the edges that it waits for.
+//! can wait for company, so under load its syncs go in groups, [`GAP`] apart. A group waits only
+//! once: its copy starts a turn at one mate, and so does the answer here. A server that writes in
+//! a loop cannot wait, so its request starts a turn at once, here and at the edges that it waits for.
 //!
 //! Invariant: pacing delays an event by at most [`GAP`], and a lone one not at all. Only a disk that
 //! is very slow makes a turn [`linger`] besides.
@@ -14,8 +15,9 @@ use std::{
 
 use driftwood_protocol::EdgeId;
 
-/// A sync waits for three turns: its own, its second copy's, and the one that hears of that.
-const GAP: Duration = Duration::from_millis(40);
+const GAP: Duration = Duration::from_millis(36);
+/// So many gain little by waiting for more.
+pub(super) const FULL_GROUP_SYNCS: usize = 32;
 /// How many turns may follow one another at once, after a quiet time.
 const BURST: u32 = 4;
 
@@ -45,19 +47,26 @@ impl Pace {
         self.rested_at = (self.rested_at.max(began) + GAP).min(began + BURST * GAP);
     }
 
+    /// Whether a group may go in a turn that has begun. It goes early if the turn `has_to_commit` anyway.
+    pub fn is_due(&self, now: Instant, has_to_commit: bool) -> bool {
+        self.pause(now) <= if has_to_commit { GAP / 2 } else { Duration::ZERO }
+    }
+
     /// How long to gather events before the next turn.
     pub fn pause(&self, now: Instant) -> Duration {
         self.rested_at.saturating_duration_since(now).saturating_sub((BURST - 1) * GAP)
     }
 }
 
-/// For how many more messages between two edges, this one included, a server may be waiting.
+/// For how many more messages between two edges, this one included, a client may be waiting.
 /// It runs out, so that the answers to answers do not keep two busy edges hurrying for ever.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Priority(pub u8);
 
 impl Priority {
     pub const NONE: Self = Self(0);
+    /// A question, and its answer.
+    pub const ROUND_TRIP: Self = Self(2);
     /// An edit is announced, asked for, sent and confirmed.
     pub const FULL: Self = Self(4);
 }

@@ -78,6 +78,7 @@ pub(super) async fn backup(
     require_administrator(&caller)?;
     let query: BackupQuery = body::query(query)?;
     service.check_keys_are_current().await?;
+    service.inbox.checkpoint().await?;
     let snapshot = find_or_take(&service.snapshots, &query).await?;
     let bytes = snapshot.bytes.checked_sub(query.offset);
     let bytes = bytes.ok_or_else(|| {

@@ -7,6 +7,7 @@ mod files;
 mod flow;
 mod lattice;
 mod pgoutput;
+mod redo;
 mod slices;
 mod sockets;
 mod values;
@@ -25,7 +26,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 26] = [
+pub static TARGETS: [Target; 27] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
@@ -48,6 +49,7 @@ pub static TARGETS: [Target; 26] = [
     Target { name: "csv", run: files::csv, samples: files::csv_files },
     Target { name: "value-text", run: values::text, samples: values::texts },
     Target { name: "lattice", run: lattice::pair, samples: lattice::pairs },
+    Target { name: "redo-log", run: redo::log, samples: redo::bodies },
     Target { name: "pgoutput", run: pgoutput::message, samples: pgoutput::messages },
     Target { name: "http", run: sockets::request, samples: sockets::requests },
     Target { name: "link", run: sockets::link, samples: sockets::links },

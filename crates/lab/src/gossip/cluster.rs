@@ -125,7 +125,7 @@ impl Cluster {
             let (side, mut reached) = (self.seats[usize::from(from.0)].side, BTreeSet::new());
             for output in outputs {
                 match output {
-                    Output::Send { to, message, is_batches } if self.is_up(to) => {
+                    Output::Send { to, message, is_batches, .. } if self.is_up(to) => {
                         let seat = &mut self.seats[usize::from(to.0)];
                         if seat.side == side {
                             seat.receive(from, message, is_batches, reached.insert(to));

@@ -395,6 +395,15 @@ impl Message {
         )
     }
 
+    /// Whether it is only ever sent for a client that waits.
+    pub fn is_awaited(&self) -> bool {
+        match self {
+            Self::Offer(_, offers) => offers.iter().any(|it| matches!(it, Offered::Inquiry(_))),
+            Self::Have(_, holdings) => holdings.iter().any(Holding::answers_inquiry),
+            _ => matches!(self, Self::KeepTotals(..) | Self::Lookup(_) | Self::Growth(_)),
+        }
+    }
+
     pub fn is_batches(&self) -> bool {
         matches!(self, Self::Offer(..) | Self::Have(..) | Self::Marks(..))
             || matches!(self, Self::KeepTotals(..) | Self::KeepBounds(..) | Self::TotalsKept(_))

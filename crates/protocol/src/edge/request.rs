@@ -198,6 +198,8 @@ pub enum Output {
         message: Bytes,
         /// Whether it carries devices' batches, or receipts for them, rather than gossip.
         is_batches: bool,
+        /// Whether a client waits for it or its answer, so that it should not wait for company.
+        is_awaited: bool,
     },
     /// Answer a request.
     Reply {

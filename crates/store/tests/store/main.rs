@@ -1,6 +1,7 @@
 //! The store on a real disk.
 
 mod faults;
+mod redo;
 mod size;
 mod storage;
 mod versions;

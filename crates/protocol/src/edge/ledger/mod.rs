@@ -314,9 +314,13 @@ impl Ledgers {
 
     /// The first keeper to get a batch sends it to its mates. The others tell each other at once that
     /// they have it, since their totals wait for that, and ask about it later.
-    fn pass_on(&mut self, batch: &Batch, from: Option<EdgeId>, io: &Io) {
+    fn pass_on(&mut self, batch: &Batch, from: Option<EdgeId>, io: &mut Io) {
         let mates = &self.books[&batch.id.ledger].mates;
         let is_first = from.is_none_or(|from| !mates.contains(&from));
+        // One answer makes it safe, so the other mate may store it with whatever it stores next.
+        if let Some(&mate) = mates.iter().rfind(|&&it| is_first && io.links.is_fresh(it, io.now)) {
+            io.links.press(mate);
+        }
         for &mate in mates {
             let offer = is_first.then(|| self.offer_to(mate, batch.clone()));
             let retry_queue = self.retry_queues.entry(mate).or_default();

@@ -56,6 +56,8 @@ pub(super) struct Links {
     pub confirmations: Confirmations,
     parcels: Parcels,
     outputs: Vec<Output>,
+    /// The peers whose answers to this turn some client waits for.
+    pressed: BTreeSet<EdgeId>,
     /// Messages with totals in them, that have been sent since the last `release`.
     counted: Vec<(EdgeId, Message)>,
     withheld: Vec<Withheld>,
@@ -111,6 +113,7 @@ impl Links {
             confirmations: Confirmations::default(),
             parcels: Parcels::new(piece_bytes),
             outputs: Vec::new(),
+            pressed: BTreeSet::new(),
             counted: Vec::new(),
             withheld: Vec::new(),
         }
@@ -269,6 +272,11 @@ impl Links {
         self.peers.get(&edge).is_some_and(|peer| now < peer.suspect_until)
     }
 
+    /// Notes that a client waits for the answer to what `edge` is sent in the rest of this turn.
+    pub fn press(&mut self, edge: EdgeId) {
+        self.pressed.insert(edge);
+    }
+
     pub fn send(&mut self, to: EdgeId, message: Message, now: Millis) {
         self.send_resting(to, message, None, Vec::new(), now);
     }
@@ -289,6 +297,7 @@ impl Links {
             _ => (message.topic(), self.piece_bytes),
         };
         let is_batches = message.is_batches() || resting.iter().any(|it| !it.enclosed.is_empty());
+        let is_awaited = message.is_awaited() || self.pressed.contains(&to);
         let window = &mut self.peers.entry(to).or_default().window;
         let places = window.places();
         let (run, era, features) = (self.run, self.era, wire::features());
@@ -297,7 +306,7 @@ impl Links {
             Some(topic) if bytes.len() > whole_bytes => self.parcels.park(to, topic, bytes),
             _ => {
                 window.note_sent(bytes.len(), self.piece_bytes, now);
-                self.outputs.push(Output::Send { to, message: bytes, is_batches });
+                self.outputs.push(Output::Send { to, message: bytes, is_batches, is_awaited });
             }
         }
     }
@@ -439,6 +448,7 @@ impl Links {
                 }
             }
         }
+        self.pressed.clear();
         std::mem::take(&mut self.outputs)
     }
 }

@@ -76,6 +76,12 @@ impl Holding {
     }
 }
 
+impl Holding {
+    pub fn answers_inquiry(&self) -> bool {
+        self.totals.is_some()
+    }
+}
+
 impl Offered {
     fn bytes(&self) -> usize {
         match self {

@@ -1,0 +1,188 @@
+//! A redo log in front of the database, for a store that commits many times a second.
+//!
+//! A commit is one record, written in place and synced. Most of what an edge writes is deleted within
+//! seconds, and so never reaches the database. The next commit of the database takes over the rest,
+//! and the log then starts again at its first block.
+//!
+//! Invariant: a record names the database's last commit as its *base*, and counts only beside that.
+//! Each begins a block, so a write that a crash tears harms no earlier one. See `journal/redo-log.md`.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Held, StoreError, folder};
+
+pub(crate) const FILE_NAME: &str = "driftwood.redo";
+
+const BLOCK_BYTES: usize = 4096;
+/// It also bounds the memory for writes that the database lacks.
+const FILE_BYTES_MAX: usize = 24 << 20;
+/// The file grows by this many zeros at a time, since a sync is cheap only if it allocates nothing.
+const GROWTH_BYTES: usize = 256 << 10;
+/// A record has this in front of its body: a checksum of the body, and the body's length.
+const FRAME_BYTES: usize = 16;
+
+/// The ids of a record's base and of its own commit.
+type Name = [u8; 32];
+
+/// The name stands at both ends, so that damage leaves one to be found.
+#[derive(Serialize, Deserialize)]
+struct Body<'a> {
+    name: Name,
+    #[serde(borrow)]
+    writes: Vec<(Slice<'a>, Option<Slice<'a>>)>,
+    name_again: Name,
+}
+
+type Slice<'a> = &'a serde_bytes::Bytes;
+
+/// The file, and where its next record goes.
+pub(crate) struct RedoLog {
+    folder: PathBuf,
+    file: Option<File>,
+    file_bytes: usize,
+    end: usize,
+    /// `None` while the log may not be used: after a write has failed, or before the database's first commit.
+    base: Option<u128>,
+    record: Vec<u8>,
+}
+
+/// What a log's file holds beside one commit of the database.
+#[derive(Default)]
+pub struct Replay {
+    /// The writes of its sound records.
+    pub writes: Held,
+    end: usize,
+    /// A sound record follows one that is not. A crash tears only the last.
+    pub has_gap: bool,
+    /// After the sound records there is part of one whose commit was asked about.
+    pub has_damaged_commit: bool,
+}
+
+impl RedoLog {
+    /// Reads the log in `folder`, whose database has the commit `base`. The witness has one of `ids`.
+    pub(crate) fn open(
+        folder: &Path,
+        base: Option<u128>,
+        ids: &[u128],
+    ) -> Result<(Self, Replay), StoreError> {
+        let (path, mut bytes) = (folder.join(FILE_NAME), Vec::new());
+        let file = match File::options().read(true).write(true).open(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            opened => Some(opened.map_err(StoreError::at(&path))?),
+        };
+        if let Some(mut file) = file.as_ref() {
+            // A process that was killed may have left its last record unsynced.
+            let read = file.read_to_end(&mut bytes).and_then(|_| file.sync_data());
+            read.map_err(StoreError::at(&path))?;
+        }
+        let replay = base.map(|base| Replay::read(&bytes, base, ids)).unwrap_or_default();
+        let (folder, file_bytes, end) = (folder.into(), bytes.len(), replay.end);
+        Ok((Self { folder, file, file_bytes, end, base, record: Vec::new() }, replay))
+    }
+
+    /// Makes `writes` durable as the commit `id`. Says whether there was room for them.
+    pub(crate) fn append(&mut self, id: u128, writes: &Held) -> Result<bool, StoreError> {
+        let Some(base) = self.base else { return Ok(false) };
+        encode(name(base, id), writes, self.end, &mut self.record);
+        let end = self.end + self.record.len();
+        if end > FILE_BYTES_MAX {
+            return Ok(false);
+        }
+        if end > self.file_bytes {
+            self.record.resize(end.next_multiple_of(GROWTH_BYTES) - self.end, 0);
+        }
+        if let Err(error) = self.write_record() {
+            // If only its sync has failed, the record is whole, and the next start would find it.
+            self.record = vec![0; BLOCK_BYTES];
+            (_, self.base) = (self.write_record(), None);
+            return Err(StoreError::at(self.folder.join(FILE_NAME))(error));
+        }
+        self.end = end;
+        Ok(true)
+    }
+
+    fn write_record(&mut self) -> io::Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            None => {
+                let file = File::create(self.folder.join(FILE_NAME))?;
+                folder::sync(&self.folder)?;
+                self.file.insert(file)
+            }
+        };
+        file.seek(SeekFrom::Start(self.end as u64))?;
+        file.write_all(&self.record)?;
+        file.sync_data()?;
+        self.file_bytes = self.file_bytes.max(self.end + self.record.len());
+        Ok(())
+    }
+
+    /// Takes no record until it is restarted, since the database may have a commit that it does not know.
+    pub(crate) fn suspend(&mut self) {
+        self.base = None;
+    }
+
+    /// The database has taken over every record, in its commit `base`.
+    pub(crate) fn restart(&mut self, base: u128) {
+        (self.base, self.end) = (Some(base), 0);
+    }
+
+    /// Gives back the file's room, unless a record in it is needed.
+    pub(crate) fn remove_if_empty(&mut self) {
+        if self.end == 0 && self.file.take().is_some() {
+            (_, self.file_bytes) = (fs::remove_file(self.folder.join(FILE_NAME)), 0);
+        }
+    }
+}
+
+impl Replay {
+    /// Reads the `bytes` of a log beside the commit `base`, and looks for damaged commits among `ids`.
+    pub fn read(bytes: &[u8], base: u128, ids: &[u128]) -> Self {
+        let mut replay = Self::default();
+        while let Some((body, end)) = decode(bytes, replay.end, base) {
+            for (key, value) in body.writes {
+                replay.writes.set(key, value.map(|it| &it[..]));
+            }
+            replay.end = end;
+        }
+        let mut later = (replay.end..bytes.len()).step_by(BLOCK_BYTES);
+        replay.has_gap = later.any(|start| decode(bytes, start, base).is_some());
+        let rest = bytes.get(replay.end..).unwrap_or_default();
+        let is_named = |&id| memchr::memmem::find(rest, &name(base, id)).is_some();
+        replay.has_damaged_commit = ids.iter().any(is_named);
+        replay
+    }
+}
+
+fn name(base: u128, id: u128) -> Name {
+    [base, id].map(u128::to_le_bytes).as_flattened().try_into().expect("two ids make a name")
+}
+
+/// Replaces `record` with whole blocks, which are sound only at `start`.
+fn encode(name: Name, writes: &Held, start: usize, record: &mut Vec<u8>) {
+    let writes = writes.iter().map(|(key, value)| (key.into(), value.map(Into::into))).collect();
+    record.clear();
+    record.resize(FRAME_BYTES, 0);
+    postcard::to_io(&Body { name, writes, name_again: name }, &mut *record)
+        .expect("a vector grows");
+    let body = &record[FRAME_BYTES..];
+    let frame = [xxh3_64_with_seed(body, start as u64), body.len() as u64].map(u64::to_le_bytes);
+    record[..FRAME_BYTES].copy_from_slice(frame.as_flattened());
+    record.resize(record.len().next_multiple_of(BLOCK_BYTES), 0);
+}
+
+/// The record at `start` and where the next begins, if it is sound and has this `base`.
+fn decode(bytes: &[u8], start: usize, base: u128) -> Option<(Body<'_>, usize)> {
+    let (checksum, rest) = bytes.get(start..)?.split_first_chunk()?;
+    let (length, rest) = rest.split_first_chunk()?;
+    let body = rest.get(..u64::from_le_bytes(*length).try_into().ok()?)?;
+    let is_sound = body.starts_with(&base.to_le_bytes())
+        && xxh3_64_with_seed(body, start as u64) == u64::from_le_bytes(*checksum);
+    let end = (start + FRAME_BYTES + body.len()).next_multiple_of(BLOCK_BYTES);
+    Some((postcard::from_bytes(is_sound.then_some(body)?).ok()?, end))
+}
