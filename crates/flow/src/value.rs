@@ -108,6 +108,7 @@ impl Value {
     }
 
     /// The bytes, if this is `BYTEA`.
+    #[inline]
     pub fn as_bytes(&self) -> Option<&[u8]> {
         if let Self::Bytes(bytes) = self { Some(bytes) } else { None }
     }
@@ -122,6 +123,7 @@ impl Value {
     }
 
     /// The text, if this is `TEXT`.
+    #[inline]
     pub fn as_text(&self) -> Option<&str> {
         if let Self::Text(text) = self { Some(text) } else { None }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftwood_protocol::download::{DownloadError, Fetch, PackId, PackSizes, Progress};
+use driftwood_protocol::download::{DownloadError, Fetch, PackId, PackSizes, Piece, Progress};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
@@ -239,4 +239,30 @@ fn a_long_tail_keeps_to_the_size_of_piece_that_is_asked_for() {
     let [long, short] = [&phone, &small].map(|it| edge.answer_with_pack(&it.request()).len());
     assert!(long > 8 << 10 && short < 4 << 10, "replies of {long} and {short} bytes");
     assert!(Trip::whole(&mut small, edge).packs.is_superset(&first.packs));
+}
+
+#[test]
+fn a_tail_that_grows_between_any_two_phones_is_right_whole_or_cut() {
+    let mut network = Network::new(10, 4);
+    network.edges[0].set_pack_sizes(PackSizes { part_bytes: 4 << 20, ..SMALL });
+    let install = || Phone::new(&pinecrest(), *ADS);
+    let first = Trip::whole(&mut install(), &mut network.edges[0]);
+    network.play(3000);
+    for _ in 0..8 {
+        network.play(100);
+        network.count_impressions(300);
+        let edge = &mut network.edges[0];
+        assert_eq!(Trip::whole(&mut install(), edge).packs, first.packs);
+
+        let mut phone = install();
+        let mut fetch = Fetch::parse(&edge.answer_with_pack(&phone.request())).unwrap().unwrap();
+        while let Some(part) = next_part(&fetch, edge) {
+            phone.receive(&phone.request(), fetch.open(&part).unwrap());
+        }
+        let tail = fetch.tail(&phone.request()).unwrap();
+        let start = Piece::shorten(&tail[..tail.len() - 1]).unwrap();
+        assert_eq!(phone.receive(&phone.request(), start.into()), Progress::More);
+        phone.sync(edge);
+        assert!(phone.rows() == edge.rows(*ADS));
+    }
 }

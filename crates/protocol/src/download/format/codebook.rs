@@ -44,7 +44,7 @@ struct Known {
 }
 
 /// Some numbers of shapes, or of actors, as bits.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Numbers(SmallVec<[u64; 4]>);
 
 /// An encoded derivation, shadow or bound, or the start of a large value.

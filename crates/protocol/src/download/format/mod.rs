@@ -30,4 +30,4 @@ pub use piece::Piece;
 pub(super) use piece::{Header, Seen};
 pub use record::{Field, Item};
 pub(super) use removed_dots::encode as encode_removed_dots;
-pub(super) use writer::Writer;
+pub(super) use writer::{Section, SharedRecords, Writer};

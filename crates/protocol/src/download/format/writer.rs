@@ -18,10 +18,19 @@ pub struct Writer {
     pub values: Section,
     /// All other records.
     pub records: Section,
+    /// They follow all the others.
+    pub shared: SharedRecords,
+}
+
+/// Records that several pieces have, without a copy for each.
+#[derive(Clone, Debug, Default)]
+pub struct SharedRecords {
+    shapes: Numbers,
+    chunks: [Bytes; 2],
 }
 
 /// Records whose order between two stops does not matter.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Section {
     /// At least those that the records use.
     shapes: Numbers,
@@ -41,7 +50,21 @@ impl Writer {
 
     /// About how large the piece is so far.
     pub fn bytes(&self) -> usize {
-        length(&self.removed_dots) + self.answers.len() + self.values.bytes() + self.records.bytes()
+        length(&self.removed_dots) + self.answers.len() + self.record_bytes()
+    }
+
+    fn record_bytes(&self) -> usize {
+        self.values.bytes() + self.records.bytes() + self.shared.bytes()
+    }
+
+    /// Its own records, for other pieces to end with.
+    pub fn into_shared(self) -> SharedRecords {
+        let Self { mut values, records, .. } = self;
+        values.shapes.merge(&records.shapes);
+        SharedRecords {
+            shapes: values.shapes,
+            chunks: [values.copied, records.copied].map(Bytes::from),
+        }
     }
 
     /// Makes room for answers.
@@ -70,14 +93,15 @@ impl Writer {
 
     /// The lengths of the sections, and then the sections.
     fn sections(self, codebook: &Codebook) -> impl Iterator<Item = Bytes> + use<> {
-        let Self { removed_dots, answers, mut values, records } = self;
+        let record_bytes = self.record_bytes();
+        let Self { removed_dots, answers, mut values, records, shared } = self;
         values.shapes.merge(&records.shapes);
+        values.shapes.merge(&shared.shapes);
         let shapes = codebook.encode(&values.shapes);
-        let lengths =
-            [shapes.len(), length(&removed_dots), answers.len(), values.bytes() + records.bytes()];
+        let lengths = [shapes.len(), length(&removed_dots), answers.len(), record_bytes];
         let lengths = postcard::to_stdvec(&lengths).expect("lengths serialize");
         let chunks = [lengths.into(), shapes.into()].into_iter().chain(removed_dots);
-        chunks.chain([answers, values.copied, records.copied].map(Bytes::from))
+        chunks.chain([answers, values.copied, records.copied].map(Bytes::from)).chain(shared.chunks)
     }
 }
 
@@ -92,7 +116,9 @@ impl Section {
     pub fn copy(&mut self, shape: u32, [own, tail]: [&[u8]; 2]) {
         self.shapes.insert(shape);
         self.copied.extend_from_slice(own);
-        self.copied.extend_from_slice(tail);
+        if !tail.is_empty() {
+            self.copied.extend_from_slice(tail);
+        }
     }
 
     /// Has the piece carry the shape of a record that is copied as the tail of another.
@@ -112,8 +138,14 @@ impl Section {
         varint::put(&mut self.copied, step.into());
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         self.copied.len()
+    }
+}
+
+impl SharedRecords {
+    pub fn bytes(&self) -> usize {
+        length(&self.chunks)
     }
 }
 

@@ -5,13 +5,13 @@
 
 use bytes::Bytes;
 use driftwood_flow::Replica;
-use driftwood_lattice::{DotSet, Lattice};
+use driftwood_lattice::{Dot, DotSet, Lattice};
 
 use super::{
     feed::Feed,
     frontier::Frontier,
     past_frontiers::Moment,
-    selection::{STEPS, SelectedRecord},
+    selection::{STEPS, SelectedRecord, sorted_by_group},
 };
 use crate::download::{
     Request,
@@ -41,12 +41,7 @@ pub(super) fn answer(
         let header = Header::bare(request.relation, Seen::Unplaced);
         return Writer::default().finish(&header, &feed.codebook);
     };
-    let since = needs.moment.map(|moment| moment.had);
-    let (removed_dots, more_removed_dots) = match request.resume {
-        Resume::Start => feed.removed_dots.encode(since, None, budget_bytes),
-        Resume::RemovedDots(from) => feed.removed_dots.encode(since, Some(from), budget_bytes),
-        Resume::Records(_) => (Vec::new(), None),
-    };
+    let (removed_dots, more_removed_dots) = needs.removed_dots(budget_bytes);
     let mut writer = Writer::new(removed_dots);
     let answers = answer_wanted(&mut writer, feed, request, budget_bytes);
     // However many values are wanted, leave room to end the round with the latest changes.
@@ -56,15 +51,8 @@ pub(super) fn answer(
         Some(dot) => Some(Resume::RemovedDots(dot)),
         None => needs.write(&mut writer, first_step, room_bytes).map(Resume::Records),
     };
-    let header = Header {
-        relation: request.relation,
-        seen: told.unwrap_or_else(|| tell(seen, needs.frontier.dots)),
-        position: Some(Position { run, tick: feed.tick }),
-        bounds: Some(feed.bounds_digest.to_le_bytes()),
-        resume,
-        answers,
-        unused: Vec::new(),
-    };
+    let header = needs.header();
+    let header = Header { seen: told.unwrap_or(header.seen), resume, answers, ..header };
     writer.finish(&header, &feed.codebook)
 }
 
@@ -102,53 +90,77 @@ fn answer_wanted(
 }
 
 /// What can be told about a device from its request.
-struct Needs<'a> {
+pub(super) struct Needs<'a> {
     feed: &'a Feed,
+    run: u64,
+    seen: &'a DotSet,
+    request: &'a Request,
     frontier: Frontier<'a>,
     moment: Option<Moment>,
     /// It has the bounds up to this tick.
     bounds_tick: u64,
-    has_values: bool,
 }
 
 impl<'a> Needs<'a> {
-    fn new(feed: &'a Feed, run: u64, seen: &'a DotSet, request: &'a Request) -> Option<Self> {
+    pub fn new(feed: &'a Feed, run: u64, seen: &'a DotSet, request: &'a Request) -> Option<Self> {
         let cursor = &request.cursor;
         let tick = feed.tick_of(request, run);
         let has_bounds = cursor.bounds == Some(feed.bounds_digest.to_le_bytes());
         let (frontier, moment) = feed.past_frontiers.locate(&cursor.frontier, tick)?;
         Some(Self {
             feed,
+            run,
+            seen,
+            request,
             frontier: Frontier::new(frontier, seen, feed.codebook.actors()),
             moment,
             bounds_tick: if has_bounds { feed.tick } else { tick.unwrap_or(0) },
-            has_values: request.has_values,
         })
     }
 
+    /// The header of a piece that ends the round, and answers no wanted names.
+    pub fn header(&self) -> Header {
+        Header {
+            position: Some(Position { run: self.run, tick: self.feed.tick }),
+            bounds: Some(self.feed.bounds_digest.to_le_bytes()),
+            ..Header::bare(self.request.relation, tell(self.seen, self.frontier.dots))
+        }
+    }
+
+    /// The removed dots for this piece, and where to go on if some were left out.
+    pub fn removed_dots(&self, budget_bytes: usize) -> (Vec<Bytes>, Option<Dot>) {
+        let (all, since) = (&self.feed.removed_dots, self.moment.map(|moment| moment.had));
+        match self.request.resume {
+            Resume::Start => all.encode(since, None, budget_bytes),
+            Resume::RemovedDots(from) => all.encode(since, Some(from), budget_bytes),
+            Resume::Records(_) => (Vec::new(), None),
+        }
+    }
+
     /// Writes what the device lacks from the step `first` on, and returns the first that was left out.
-    fn write(&self, writer: &mut Writer, first: u16, room_bytes: usize) -> Option<u16> {
+    pub fn write(&self, writer: &mut Writer, first: u16, room_bytes: usize) -> Option<u16> {
         // Packing rows into bits saves a third, but takes far longer than copying them. So it is only
         // for the rare large download that has no pack, and not for each small sync after a bulk edit.
         let packing = |rows| (rows >= self.feed.rows.len() / 2).then_some(&self.feed.codebook);
-        write_records(writer, self.select(), first, room_bytes, packing)
+        write_records(writer, self.select_after(0), first, room_bytes, packing)
     }
 
-    /// All that the device lacks, with the large values first.
-    fn select(&self) -> Vec<SelectedRecord<'a>> {
+    /// All that the device lacks of what came after `tick`, with the large values first.
+    pub fn select_after(&self, tick: u64) -> Vec<SelectedRecord<'a>> {
         let (Self { feed, frontier, .. }, mut records) = (self, Vec::new());
+        let had = self.moment.map_or(0, |moment| moment.had).max(tick);
         // It lacks the values that are newer than its last sync, or were not in the relation then.
         // When in doubt one stays behind, as the device can ask.
         match self.moment {
-            _ if self.has_values => {}
-            Some(moment) => feed.select_values(&mut records, moment.had, |value| {
+            _ if self.request.has_values => {}
+            Some(moment) => feed.select_values(&mut records, had, |value| {
                 !frontier.contains(value.newest)
                     || value.cargo.absences().iter().any(|absence| moment.is_in(absence))
             }),
             None => feed.select_new_values(&mut records, frontier),
         }
-        feed.select_rows(&mut records, self.moment.map_or(0, |moment| moment.had), frontier);
-        feed.select_bounds(&mut records, self.bounds_tick);
+        feed.select_rows(&mut records, had, frontier);
+        feed.select_bounds(&mut records, self.bounds_tick.max(tick));
         records
     }
 }
@@ -162,16 +174,18 @@ pub(super) fn write_records<'a>(
     room_bytes: usize,
     packing: impl FnOnce(usize) -> Option<&'a Codebook>,
 ) -> Option<u16> {
-    records.retain(|record| record.step >= first);
+    if first > 0 {
+        records.retain(|record| record.step >= first);
+    }
     let end = end_of_piece(&records, room_bytes);
     if let Some(end) = end {
         records.retain(|record| record.step < end);
     }
     let packing = packing(records.iter().filter(|record| !record.is_value()).count());
     let stops = Vec::from_iter(cuts(&records, STOP_BYTES.min(room_bytes / 2)));
-    let stops_before = |record: &SelectedRecord| stops.partition_point(|&stop| stop <= record.step);
     if !stops.is_empty() {
-        records.sort_by_cached_key(stops_before);
+        let stops_before = |step| stops.partition_point(|&stop| stop <= step);
+        records = sorted_by_group(&records, stops.len() + 1, stops_before);
     }
     let (values, rows) = records.split_at(records.partition_point(SelectedRecord::is_value));
     writer.values.reserve(length(values) + STOP_LENGTH_MAX * stops.len());

@@ -13,6 +13,7 @@ mod past_frontiers;
 mod removed_dots;
 mod selection;
 mod slices;
+mod tail;
 mod values;
 
 use std::{collections::BTreeMap, sync::Arc};

@@ -18,6 +18,8 @@ const SPAN_RECORDS: usize = 256;
 /// Records, each with its dots and some cargo. They lie flat, so that a scan reads memory in order.
 pub(super) struct OrderedLog<C> {
     entries: Vec<Entry<C>>,
+    /// One for each entry. They lie apart so that a search reads few cache lines.
+    ticks: Vec<u64>,
     bytes: Vec<u8>,
     dots: Vec<NumberedDot>,
     holes: usize,
@@ -27,7 +29,6 @@ pub(super) struct OrderedLog<C> {
 
 /// One record of a log.
 pub(super) struct Entry<C> {
-    pub tick: u64,
     /// Its place in a round of several pieces: the same on every edge. A hole is in none.
     pub bucket: u16,
     pub shape: u32,
@@ -66,8 +67,9 @@ impl<C: Cargo> OrderedLog<C> {
     ) {
         widen_last(&mut self.hulls, self.entries.len(), newest, dots);
         make_room(&mut self.entries, 1);
+        make_room(&mut self.ticks, 1);
+        self.ticks.push(tick);
         self.entries.push(Entry {
-            tick,
             bucket: hash as u16 % BUCKETS,
             shape: record.shape,
             newest,
@@ -103,9 +105,23 @@ impl<C: Cargo> OrderedLog<C> {
     /// The same, less some of those whose dots are all in `frontier`.
     pub fn beyond(&self, tick: u64, frontier: &Frontier) -> impl Iterator<Item = &Entry<C>> {
         let first = self.place(tick + 1);
-        let spans = self.entries.chunks(SPAN_RECORDS).zip(&self.hulls).skip(first / SPAN_RECORDS);
+        let (skipped, rest) = (first / SPAN_RECORDS, &self.entries[first..]);
+        let (start, rest) = rest.split_at(rest.len().min(SPAN_RECORDS - first % SPAN_RECORDS));
+        let spans =
+            [start].into_iter().chain(rest.chunks(SPAN_RECORDS)).zip(&self.hulls[skipped..]);
         let entries = spans.filter(|(_, hull)| !frontier.has_all(hull)).flat_map(|(span, _)| span);
-        entries.filter(move |entry| entry.tick > tick && entry.bucket < BUCKETS)
+        entries.filter(|entry| entry.bucket < BUCKETS)
+    }
+
+    /// At least the number of the records with ticks above `tick`.
+    pub fn most_after(&self, tick: u64) -> usize {
+        self.entries.len() - self.place(tick + 1)
+    }
+
+    /// At least their size, without their tails.
+    pub fn own_bytes_after(&self, tick: u64) -> usize {
+        let first = self.entries.get(self.place(tick + 1));
+        first.map_or(0, |entry| self.bytes.len() - entry.bytes.start as usize)
     }
 
     /// A record's own bytes, and its tail.
@@ -120,10 +136,12 @@ impl<C: Cargo> OrderedLog<C> {
     }
 
     fn place(&self, tick: u64) -> usize {
-        self.entries.partition_point(|entry| entry.tick < tick)
+        self.ticks.partition_point(|&other| other < tick)
     }
 
     fn close_holes(&mut self) {
+        let mut entries = self.entries.iter();
+        self.ticks.retain(|_| entries.next().is_some_and(|entry| entry.bucket < BUCKETS));
         self.entries.retain(|entry| entry.bucket < BUCKETS);
         let (mut bytes_end, mut dots_end) = (0, 0);
         self.hulls.clear();
@@ -140,8 +158,8 @@ impl<C: Cargo> OrderedLog<C> {
 
 impl<C> Default for OrderedLog<C> {
     fn default() -> Self {
-        let (entries, bytes, dots, hulls) = Default::default();
-        Self { entries, bytes, dots, holes: 0, hulls }
+        let (entries, ticks, bytes, dots, hulls) = Default::default();
+        Self { entries, ticks, bytes, dots, holes: 0, hulls }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Making [packs](crate::download::pack), and choosing one for a device.
 //!
 //! There is a pack for each [checkpoint](super::checkpoints) that devices are returning from. It has
-//! all that such a device lacks, as of when it was made. It is made again once its tail has grown.
+//! all that such a device lacks, as of when it was made. It is made again once its [tail](super::tail) has grown.
 //!
 //! Every sync waits while a pack is made, and a storm or a bulk edit calls for dozens at once. So one
 //! is made at once only if no other will do. Until it is its turn, its devices get a pack from a little
@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use driftwood_flow::{Edition, Replica};
+use driftwood_flow::Replica;
 use driftwood_lattice::{Dot, DotSet, Lattice};
 use foldhash::HashSet;
 
@@ -22,10 +22,11 @@ use super::{
     checkpoints::Checkpoints,
     feed::Feed,
     frontier::Frontier,
-    selection::{STEPS, SelectedRecord},
+    selection::{STEPS, SelectedRecord, sorted_by_group},
+    tail::Tail,
 };
 use crate::download::{
-    Cursor, PACKS_KEPT_BYTES, PackId, PackSizes, Request,
+    PACKS_KEPT_BYTES, PackId, PackSizes, Request,
     format::Writer,
     pack::{self, Manifest, PartName},
     request::{Position, Resume},
@@ -43,6 +44,8 @@ const ANSWERS_PER_PACK: u32 = 16;
 const ROUND_BYTES: u64 = 2 << 20;
 /// How many may be made at once, and so the size of the largest pack.
 const BURST_BYTES: u64 = PACKS_KEPT_BYTES / 3;
+/// The most of those that is kept for packs which cannot wait.
+const RESERVE_BYTES: u64 = BURST_BYTES / 4;
 
 /// What the packs of all relations share.
 pub(super) struct Packer {
@@ -73,8 +76,7 @@ struct Pack {
     bytes: usize,
     /// [`Packer::total_bytes`], just before it was made.
     made_after_bytes: u64,
-    /// The tail, and the feed's tick when it was built.
-    tail: Option<(u64, Vec<Bytes>)>,
+    tail: Tail,
 }
 
 /// What an answer is made from.
@@ -101,6 +103,14 @@ impl Packer {
         self.answers_first = 0;
     }
 
+    /// Whether to begin a pack in place of one that costs each device `waste_bytes`. The less that is,
+    /// the more of the allowance must be left. So when it is short, it goes to the worst packs.
+    fn can_replace(&self, pack: &Pack, waste_bytes: u64) -> bool {
+        let fresh_bytes = (pack.bytes / PACK_PER_TAIL) as u64;
+        let reserve_bytes = RESERVE_BYTES * fresh_bytes / waste_bytes.max(fresh_bytes).max(1);
+        self.allowance_bytes >= pack.bytes as u64 + reserve_bytes
+    }
+
     fn has_kept(&self, pack: &Pack) -> bool {
         self.total_bytes - pack.made_after_bytes <= PACKS_KEPT_BYTES / 2
     }
@@ -120,12 +130,13 @@ impl Packs {
     ) -> Option<Vec<Bytes>> {
         let Source { feed, run, replica } = source;
         let (seen, tick) = (replica.catalog().seen(), feed.tick_of(request, run));
-        let (known, _) = feed.past_frontiers.locate(&request.cursor.frontier, tick)?;
+        let (known, moment) = feed.past_frontiers.locate(&request.cursor.frontier, tick)?;
         if !request.is_plain() || !seen.covers(known) {
             return None;
         }
         let (now, time, gap) = (seen.len(), known.len(), packer.sizes.checkpoint_edits);
-        if now - time < gap {
+        let least_bytes = packer.sizes.least_bytes;
+        if now - time < gap || moment.is_some_and(|it| feed.has_less_after(it.had, least_bytes)) {
             return None;
         }
         let base = self.checkpoints.base_of(known).time;
@@ -144,17 +155,24 @@ impl Packs {
                 && known.covers(&pack.base)
         };
         let mut near = self.packs.range_mut(earliest(AGE_PER_STOPGAP)..=base).rev();
-        let (mut chosen, mut is_best) = (None, false);
+        let (mut chosen, mut is_best, mut is_affordable) = (None, false, true);
         if let Some((&time, pack)) = near.find(|(_, pack)| is_usable(pack)) {
-            let tail_bytes = length(pack.tail(request.edition(), source));
+            let tail_bytes = length(pack.tail.piece(source));
             let fresh_bytes = (pack.bytes / PACK_PER_TAIL).max(packer.sizes.part_bytes / 4);
             is_best = time == base && tail_bytes <= fresh_bytes;
-            chosen = (tail_bytes <= fresh_bytes.max(pack.bytes / 2)).then_some(time);
+            if tail_bytes <= fresh_bytes.max(pack.bytes / 2) {
+                let early_bytes = pack.bytes as u64 * (base - time) / (now - time).max(1);
+                is_affordable = packer.can_replace(pack, tail_bytes as u64 + early_bytes);
+                chosen = Some(time);
+            } else {
+                self.packs.remove(&time);
+            }
         }
         packer.answers_first = packer.answers_first.saturating_sub(1);
         let can_wait = chosen.is_some() && packer.answers_first > 0;
         if !is_best
             && !can_wait
+            && is_affordable
             && let Some(pack) = self.make(known, source, packer)
         {
             self.packs.insert(base, pack);
@@ -170,10 +188,10 @@ impl Packs {
                 manifest.offset += u64::from(part.bytes);
             }
         }
-        let mut tail = pack.tail(request.edition(), source).to_vec();
+        let mut tail = pack.tail.piece(source).to_vec();
         // A link that drops asks for small pieces, and may never last for a long tail.
         if length(&tail) > answer::stretch(request.piece_bytes as usize) {
-            tail = pack.build_tail(request.edition(), source, request.piece_bytes);
+            tail = pack.tail.first_piece_of(request.piece_bytes, source);
         }
         Some([manifest.encode(request.relation)].into_iter().chain(tail).collect())
     }
@@ -211,32 +229,13 @@ impl Packs {
             (Position { run, tick: feed.tick }, feed.bounds_digest.to_le_bytes());
         let manifest = Manifest { id, key, also: seen.clone(), position, bounds, offset: 0, parts };
         let (base, made_after_bytes) = (base.frontier.clone(), packer.total_bytes);
-        let pack = Pack { base, manifest, bytes: offset, made_after_bytes, tail: None };
+        let tail = Tail::new(self.checkpoints.edition(), &manifest);
+        let pack = Pack { base, manifest, bytes: offset, made_after_bytes, tail };
         packer.answers_first = ANSWERS_PER_PACK;
         packer.total_bytes += offset as u64;
         packer.made.push((id, bytes.into()));
         self.packs.retain(|_, pack| packer.has_kept(pack));
         Some(pack)
-    }
-}
-
-impl Pack {
-    /// The answer to a device that has just this pack.
-    fn tail(&mut self, edition: Edition, source: Source) -> &[Bytes] {
-        let tick = source.feed.tick;
-        let kept = self.tail.take().filter(|&(built_at, _)| built_at == tick);
-        let build = || (tick, self.build_tail(edition, source, Request::PIECE_BYTES));
-        let tail = kept.unwrap_or_else(build);
-        &self.tail.insert(tail).1
-    }
-
-    fn build_tail(&self, edition: Edition, source: Source, piece_bytes: u32) -> Vec<Bytes> {
-        let Manifest { also, position, bounds, .. } = &self.manifest;
-        let cursor = Cursor { frontier: also.clone(), position: None, bounds: Some(*bounds) };
-        // With its position from the start, a long frontier would be told by its digest.
-        let mut request = Request::first(edition, cursor, piece_bytes);
-        request.cursor.position = Some(*position);
-        answer::answer(source.feed, source.run, source.replica, &request, None)
     }
 }
 
@@ -253,8 +252,7 @@ fn select<'a>(
     });
     feed.select_rows(&mut records, 0, &frontier);
     feed.select_bounds(&mut records, 0);
-    records.sort_by_key(|record| record.step);
-    records
+    sorted_by_group(&records, STEPS.into(), usize::from)
 }
 
 /// The parts, one after another and not yet encrypted, and their names but for the hashes.

@@ -14,6 +14,7 @@ use super::{
 pub(super) const STEPS: u16 = 2 * BUCKETS;
 
 /// One record that is to be sent.
+#[derive(Clone, Copy, Default)]
 pub(super) struct SelectedRecord<'a> {
     /// Its place in a round.
     pub step: u16,
@@ -36,7 +37,36 @@ impl<'a> SelectedRecord<'a> {
     }
 }
 
+/// `records` in the order of the `group` of their steps, which is below `groups`, and otherwise as they were.
+pub(super) fn sorted_by_group<'a>(
+    records: &[SelectedRecord<'a>],
+    groups: usize,
+    group: impl Fn(u16) -> usize,
+) -> Vec<SelectedRecord<'a>> {
+    let mut places = vec![0; groups + 1];
+    records.iter().for_each(|record| places[group(record.step) + 1] += 1);
+    (1..groups).for_each(|at| places[at] += places[at - 1]);
+    let mut sorted = vec![SelectedRecord::default(); records.len()];
+    for record in records {
+        let place = &mut places[group(record.step)];
+        sorted[*place] = *record;
+        *place += 1;
+    }
+    sorted
+}
+
 impl Feed {
+    /// Whether the records that came after `tick` take less than `bytes_max`.
+    pub fn has_less_after(&self, tick: u64, bytes_max: usize) -> bool {
+        let flat_bytes = self.rows.own_bytes_after(tick)
+            + self.bounds.own_bytes_after(tick)
+            + self.values.log.own_bytes_after(tick);
+        let add = |sum: usize, value: &Entry<Stay>| {
+            Some(sum + value.cargo.tail().len()).filter(|&sum| sum < bytes_max)
+        };
+        flat_bytes < bytes_max && self.values.log.after(tick).try_fold(flat_bytes, add).is_some()
+    }
+
     /// Adds the values that came after the tick `had`, and that the device `lacks`.
     pub fn select_values<'a>(
         &'a self,
@@ -44,9 +74,7 @@ impl Feed {
         had: u64,
         lacks: impl Fn(&Entry<Stay>) -> bool,
     ) {
-        let log = &self.values.log;
-        records
-            .extend(log.after(had).filter(|it| lacks(it)).map(|it| SelectedRecord::of(log, 0, it)));
+        self.add_values(records, self.values.log.after(had).filter(|it| lacks(it)).collect());
     }
 
     /// Adds the values whose names are beyond `frontier`.
@@ -57,7 +85,16 @@ impl Feed {
     ) {
         let log = &self.values.log;
         let new = log.beyond(0, frontier).filter(|value| !frontier.contains(value.newest));
-        records.extend(new.map(|it| SelectedRecord::of(log, 0, it)));
+        self.add_values(records, new.collect());
+    }
+
+    /// The values lie all over the heap. A loop that does nothing but visit them lets the misses overlap.
+    fn add_values<'a>(
+        &'a self,
+        records: &mut Vec<SelectedRecord<'a>>,
+        values: Vec<&'a Entry<Stay>>,
+    ) {
+        records.extend(values.into_iter().map(|it| SelectedRecord::of(&self.values.log, 0, it)));
     }
 
     /// Adds the rows that were born after the tick `had`, and have a dot beyond `frontier`.
@@ -75,6 +112,7 @@ impl Feed {
 
     /// Adds the bounds that have risen after the tick `had`.
     pub fn select_bounds<'a>(&'a self, records: &mut Vec<SelectedRecord<'a>>, had: u64) {
+        records.reserve(self.bounds.most_after(had));
         records
             .extend(self.bounds.after(had).map(|it| SelectedRecord::of(&self.bounds, BUCKETS, it)));
     }
