@@ -16,7 +16,7 @@ use crate::{
     graph::{Batch, PASS_CHANGES_MAX, Purpose, SharedRoom},
     inputs::{
         Observer,
-        tallies::{PREFETCH_MAX, Tallies, Tally},
+        tallies::{Tallies, Tally},
         visible,
     },
     read::{Census, Form, Sorted, Watches},
@@ -160,16 +160,18 @@ impl Replica {
         }
     }
 
-    /// Does as [`raise`](Self::raise) for each, and is faster when the keys are not in the cache.
-    pub fn raise_all<'a>(
+    /// Raises many keys of one integer, each to at least its count. That is several times as fast as
+    /// to [`raise`](Self::raise) each.
+    #[inline]
+    pub fn raise_counts(
         &mut self,
-        raises: impl IntoIterator<Item = (RelationId, &'a Key, Level)>,
+        tally: RelationId,
+        counts: impl IntoIterator<Item = (u32, u64)>,
     ) {
-        let (mut raises, mut some) = (raises.into_iter().peekable(), Vec::new());
-        while raises.peek().is_some() {
-            some.extend(raises.by_ref().take(PREFETCH_MAX));
-            self.derived.tallies.prefetch(&some);
-            some.drain(..).for_each(|(tally, key, level)| self.raise(tally, key, level));
+        let mut counts = counts.into_iter();
+        self.derived.tallies.warm(tally, counts.size_hint().0);
+        while let Some((key, up)) = self.derived.tallies.raise_while_quiet(tally, &mut counts) {
+            self.raise(tally, &i64::from(key).into(), Level { up, down: 0 });
         }
     }
 
@@ -179,14 +181,21 @@ impl Replica {
         self.derived.tallies.level(tally, key)
     }
 
-    /// For each key of one integer: a rise by less than this changes no view, unless a table
-    /// changes too.
-    pub fn headrooms(&self, tally: RelationId, keys: &[i64]) -> Vec<u64> {
-        self.derived.tallies.headrooms(tally, keys)
+    /// Tells, for a key of one integer and an amount, whether that rise may change any view. An edit
+    /// can change the answer, but only for the keys in [`Self::take_new_alarms`].
+    #[inline]
+    pub fn may_change(&self, tally: RelationId) -> impl Fn(i64, u64) -> bool {
+        self.derived.tallies.may_ring(tally)
     }
 
-    /// Whether a rise of `key` by `amount` may change the rows of a published view. Most rises that use
-    /// up a [headroom](Self::headrooms) change only a coarse count in it.
+    /// The keys whose counts new rows have been compared with since the last call, or `None` if they
+    /// are too many to list. Whoever has put off raising those keys must raise them before the next step.
+    pub fn take_new_alarms(&mut self) -> Option<Vec<(RelationId, Key)>> {
+        self.derived.tallies.take_new_alarms()
+    }
+
+    /// Whether a rise of `key` by `amount` may change the rows of a published view. Most rises that
+    /// [may change a view](Self::may_change) change only a coarse count in it.
     pub fn is_sensitive(
         &self,
         view: RelationId,

@@ -4,7 +4,7 @@
 //! changes. A batch is a run of one writer's updates that ends between two writes. Batches count in any
 //! order. A restored device cuts different batches from the same sequence, so they may overlap.
 
-use std::fmt;
+use std::{cmp::Ordering, fmt};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,23 @@ use serde::{Deserialize, Serialize};
 use crate::{Cell, LedgerId, Run, Updates, WireError, cell::mix, stored};
 
 /// One sequence of updates. An edge derives it from the caller's token, so none can be forged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriterId(pub(crate) [u8; 16]);
+
+/// The order of the bytes. Derived, each step down a tree of batches would call `memcmp`.
+impl Ord for WriterId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for WriterId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl WriterId {
     /// The writer that the device named `subject` calls `nonce`.

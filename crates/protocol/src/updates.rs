@@ -4,11 +4,14 @@
 //! that takes. A typical return is 5,000 updates of 2,200 cells, in 10 KB. If some write has
 //! several updates, a bit for each update follows, which says where the writes end.
 
+mod positions;
+
 use std::{borrow::Cow, cell::LazyCell, collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use driftwood_flow::{App, Combine, Limits, RelationId, TallyKind};
 use foldhash::{HashMap, HashMapExt};
+use positions::Positions;
 use serde::{Deserialize, Serialize};
 
 use crate::{Mark, Refusal, Update, WireError, cell::CellList, stored, wire};
@@ -17,8 +20,7 @@ use crate::{Mark, Refusal, Update, WireError, cell::CellList, stored, wire};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Updates {
     head: Head,
-    /// For each update, the position of its cell.
-    positions: Vec<u16>,
+    positions: Positions,
     /// For each cell, how many of its updates have the amount 1.
     ones: Vec<u16>,
     /// A bit for each update, set if its write goes on. Empty if none is set.
@@ -47,7 +49,7 @@ impl Updates {
         /// Room for a position and an amount, and for a cell's header if it is alone in its group.
         const STEP_BYTES: usize = 15;
         const CELL_BYTES: usize = 8;
-        let mut run = Self::default();
+        let (mut head, mut positions) = (Head::default(), Vec::new());
         let updates = updates.into_iter().take(Self::COUNT_MAX);
         let mut firsts = HashMap::with_capacity(updates.size_hint().0 / 2);
         let mut fingerprints = Vec::new();
@@ -61,11 +63,11 @@ impl Updates {
                 fingerprints.push(cell.fingerprint());
                 *firsts.entry(cell).or_insert((fingerprints.len() - 1) as u16)
             });
-            run.positions.push(position);
-            run.head.span = run.head.span.next(fingerprints[usize::from(position)], *amount);
+            positions.push(position);
+            head.span = head.span.next(fingerprints[usize::from(position)], *amount);
             match *amount {
                 1 => ones += 1,
-                amount => run.head.amounts.push((std::mem::take(&mut ones), amount)),
+                amount => head.amounts.push((std::mem::take(&mut ones), amount)),
             }
         }
         let mut sorted = Vec::from_iter(firsts);
@@ -73,19 +75,17 @@ impl Updates {
         let mut ranks = vec![0; sorted.len()];
         for (rank, (cell, first)) in (0..).zip(sorted) {
             ranks[usize::from(first)] = rank;
-            run.head.cells.push(cell);
+            head.cells.push(cell);
         }
-        run.positions.iter_mut().for_each(|position| *position = ranks[usize::from(*position)]);
-        Self::new(run.head, run.positions).expect("each position is that of a cell")
+        let ranked = positions.iter().map(|&position| ranks[usize::from(position)]);
+        let positions = Positions::pack(ranked, head.width());
+        Self::new(head, positions).expect("each position is that of a cell")
     }
 
     /// `None` if a position is beyond the cells.
-    fn new(head: Head, positions: Vec<u16>) -> Option<Self> {
-        let mut ones = vec![0_u16; head.cells.len()];
-        for &position in &positions {
-            *ones.get_mut(usize::from(position))? += 1;
-        }
-        head.others().for_each(|(at, _)| ones[usize::from(positions[at])] -= 1);
+    fn new(head: Head, positions: Positions) -> Option<Self> {
+        let mut ones = positions.histogram(head.cells.len())?;
+        head.others().for_each(|(at, _)| ones[positions.get(at)] -= 1);
         Some(Self { head, positions, ones, continued: Vec::new() })
     }
 
@@ -131,7 +131,12 @@ impl Updates {
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.positions.is_empty()
+        self.len() == 0
+    }
+
+    /// Whether every amount is 1.
+    pub(crate) fn are_all_ones(&self) -> bool {
+        self.head.amounts.is_empty()
     }
 
     /// The place after these updates, if they start at `base`.
@@ -169,10 +174,10 @@ impl Updates {
         let stretches = self.head.amounts.iter().map(|&(ones, amount)| (ones.into(), amount));
         for (ones, amount) in stretches.chain([(self.len(), 0)]) {
             let end = start + ones;
-            let within = self.positions.get(start.max(range.start)..end.min(range.end));
-            within.unwrap_or_default().iter().for_each(|&position| visit(position.into(), 1));
+            let within = start.max(range.start)..end.min(range.end).min(self.len());
+            within.for_each(|at| visit(self.positions.get(at), 1));
             if range.contains(&end) {
-                visit(self.positions[end].into(), amount);
+                visit(self.positions.get(end), amount);
             }
             start = end + 1;
         }
@@ -196,7 +201,7 @@ impl Updates {
             });
         }
         let others = self.head.others().filter(move |&(at, _)| is_within(at));
-        (ones, others.map(|(at, amount)| (self.positions[at].into(), amount)))
+        (ones, others.map(|(at, amount)| (self.positions.get(at), amount)))
     }
 
     /// What some of the updates come to for each cell. So many cells combine in this way, then so
@@ -246,16 +251,7 @@ impl Updates {
     /// The updates as bytes.
     pub fn encode(&self) -> Bytes {
         let mut bytes = Vec::from(stored::encode(&self.head));
-        let (width, mut pending, mut bits) = (self.head.width(), 0_u32, 0);
-        for &position in &self.positions {
-            pending |= u32::from(position) << bits;
-            bits += width;
-            while bits >= 8 {
-                bytes.push(pending as u8);
-                (pending, bits) = (pending >> 8, bits - 8);
-            }
-        }
-        bytes.extend((bits > 0).then_some(pending as u8));
+        bytes.extend(self.positions.as_bytes());
         bytes.extend(&self.continued);
         bytes.into()
     }
@@ -284,7 +280,8 @@ impl Updates {
         let (packed, continued) = (rest.split_at_checked((count * width).div_ceil(8)))
             .filter(|(_, continued)| [0, count.div_ceil(8)].contains(&continued.len()))
             .ok_or(WireError::Malformed)?;
-        let run = Self::new(head, unpack_bits(packed, width, count)).ok_or(WireError::Malformed)?;
+        let run = Self::new(head, Positions::from_bytes(packed, width, count))
+            .ok_or(WireError::Malformed)?;
         Ok(Self { continued: continued.to_vec(), ..run })
     }
 
@@ -343,24 +340,6 @@ impl Updates {
             if fits { Ok(()) } else { Err(Refusal::OverLimit(name())) }
         })
     }
-}
-
-/// The first `count` numbers of `width` bits, at most 16. Eight of them are a whole number of bytes.
-fn unpack_bits(packed: &[u8], width: usize, count: usize) -> Vec<u16> {
-    let padded = [packed, &[0; 24]].concat();
-    let mut numbers = vec![[0; 8]; count.div_ceil(8)];
-    for (eight, start) in numbers.iter_mut().zip((0..).step_by(width)) {
-        let bytes: &[u8; 24] = padded[start..].first_chunk().expect("it is padded");
-        for (four, bit) in eight.chunks_mut(4).zip([0, 4 * width.min(16)]) {
-            let word = u64::from_le_bytes(*bytes[bit / 8..].first_chunk().expect("it is padded"));
-            for (number, at) in four.iter_mut().zip(0..) {
-                *number = (word >> (bit % 8 + at * width) & ((1 << width) - 1)) as u16;
-            }
-        }
-    }
-    let mut numbers = numbers.into_flattened();
-    numbers.truncate(count);
-    numbers
 }
 
 impl Head {

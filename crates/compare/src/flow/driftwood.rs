@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use driftwood_flow::{App, Author, Edit, Key, RelationId, Replica, Row, Value};
-use driftwood_lattice::Level;
 
 use super::{
     pipeline::Engine,
@@ -30,7 +29,7 @@ pub struct Driftwood {
 /// What a replica takes.
 pub enum Input {
     Edits(Vec<Edit>),
-    Levels(Vec<(Key, Level)>),
+    Levels(Vec<(u32, u64)>),
 }
 
 impl Driftwood {
@@ -74,9 +73,9 @@ impl Engine for Driftwood {
 
     fn change(&mut self, _: &Scenario, change: Change) -> Input {
         match change {
-            Change::Batch(batch) => Input::Levels(
-                batch.iter().map(|new| (key(new.id), Level { up: new.total, down: 0 })).collect(),
-            ),
+            Change::Batch(batch) => {
+                Input::Levels(batch.iter().map(|new| (new.id, new.total)).collect())
+            }
             Change::Toggle { contract, active } => {
                 Input::Edits(vec![self.tables.set_active(contract, active)])
             }
@@ -90,10 +89,7 @@ impl Engine for Driftwood {
                 let delta = self.replica.prepare(&mut self.author, &edits)?;
                 self.replica.merge(&delta);
             }
-            Input::Levels(levels) => {
-                let tally = self.tables.impressions;
-                self.replica.raise_all(levels.iter().map(|(key, level)| (tally, key, *level)));
-            }
+            Input::Levels(counts) => self.replica.raise_counts(self.tables.impressions, counts),
         }
         Ok(())
     }

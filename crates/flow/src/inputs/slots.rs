@@ -4,7 +4,7 @@
 //! pages of neighbours. Any other key has an entry in a hash map.
 //!
 //! Invariant: a slot's alarm is at or below any that was set for its key before the slot was made.
-//! Cost: a small key is two array reads, and at worst a page to itself, up to 16 MiB in all.
+//! Cost: a small key is two array reads, and at worst a page to itself, up to 17 MiB in all.
 
 use crate::{Key, graph::DenseMap};
 
@@ -14,6 +14,9 @@ pub(super) struct Slots {
     /// For each run of `PAGE_SLOTS` small keys, where its page starts in `pages`.
     page_starts: Vec<u32>,
     pages: Vec<Slot>,
+    /// For each small key, at most how far it is from its alarm. A batch finds the slots out of the
+    /// processor's cache, and these are a sixteenth of their size.
+    margins: Vec<u8>,
     hashed: DenseMap<Key, Slot>,
     /// The alarm of a slot about which nobody has asked.
     unset_alarm: u64,
@@ -38,6 +41,7 @@ impl Slots {
         Self {
             page_starts: Vec::new(),
             pages: Vec::new(),
+            margins: Vec::new(),
             hashed: DenseMap::default(),
             unset_alarm,
             absent_alarm: unset_alarm,
@@ -57,30 +61,52 @@ impl Slots {
         }
     }
 
-    /// The slot of each integer key, or one whose alarm is no higher than its would be.
+    /// Whether a rise by `amount` may take an integer key to its alarm.
     #[inline]
-    pub fn of_ints(&self, keys: &[i64]) -> impl Iterator<Item = Slot> {
-        let absent = Slot { up: 0, alarm: self.absent_alarm };
-        keys.iter().map(move |&key| match key {
-            0..SMALL_KEYS => {
-                *self.place(key as usize).and_then(|at| self.pages.get(at)).unwrap_or(&absent)
-            }
-            _ => *self.hashed.get(&key.into()).unwrap_or(&absent),
-        })
+    pub fn may_ring(&self, key: i64, amount: u64) -> bool {
+        let margin = usize::try_from(key).ok().and_then(|key| self.margins.get(key));
+        margin.is_none_or(|&margin| u64::from(margin) <= amount) && self.headroom(key) <= amount
+    }
+
+    /// At most how far an integer key is from its alarm.
+    fn headroom(&self, key: i64) -> u64 {
+        let slot = match key {
+            0..SMALL_KEYS => self.place(key as usize).and_then(|place| self.pages.get(place)),
+            _ => self.hashed.get(&key.into()),
+        };
+        slot.map_or(self.absent_alarm, |slot| slot.alarm.saturating_sub(slot.up))
     }
 
     #[inline]
     pub fn get_mut(&mut self, key: &Key) -> Option<&mut Slot> {
         match small(key) {
-            Some(key) => self.place(key).and_then(|place| self.pages.get_mut(place)),
+            Some(key) => {
+                *self.margins.get_mut(key)? = 0;
+                self.place(key).and_then(|place| self.pages.get_mut(place))
+            }
             None => self.hashed.get_mut(key),
         }
     }
 
-    /// The slot of a small key, which is found without being read.
+    /// Reads the pages into the processor's cache, if they are about to be used in `uses` places.
+    /// Read in order, ten lines of memory take as long as one stray miss.
+    pub fn warm(&self, uses: usize) {
+        let lines = self.pages.chunks_exact(64 / size_of::<Slot>());
+        if uses > lines.len() / 10 {
+            std::hint::black_box(lines.fold(0, |all, line| all | line[0].up));
+        }
+    }
+
+    /// Raises a small key, if it has a slot, is at `least` already, and stays below its alarm. Gives
+    /// its count before.
     #[inline]
-    pub fn in_pages(&self, key: &Key) -> Option<&Slot> {
-        self.pages.get(self.place(small(key)?)?)
+    pub fn raise_below_alarm(&mut self, key: u32, count: u64, least: u64) -> Option<u64> {
+        let place = self.place(key as usize)?;
+        let slot = self.pages.get_mut(place).filter(|it| (count < it.alarm) & (least <= it.up))?;
+        let before = slot.up;
+        slot.up = before.max(count);
+        self.margins[key as usize] = margin(slot.alarm.saturating_sub(slot.up));
+        Some(before)
     }
 
     /// The slot of `key`, a new one if need be.
@@ -104,6 +130,9 @@ impl Slots {
             None => &mut self.absent_alarm,
         };
         *alarm = count.min(*alarm);
+        if let Some(key) = small(key) {
+            self.margins[key] = margin(self.headroom(key as i64));
+        }
     }
 
     /// What an alarm is cleared to.
@@ -113,6 +142,7 @@ impl Slots {
 
     /// Lowers every alarm, now and from now on, to at most `count`.
     pub fn set_every_alarm(&mut self, count: u64) {
+        self.margins.fill(0);
         let slots = self.pages.iter_mut().chain(self.hashed.values_mut());
         let defaults = [&mut self.unset_alarm, &mut self.absent_alarm];
         for alarm in slots.map(|slot| &mut slot.alarm).chain(defaults) {
@@ -140,9 +170,15 @@ impl Slots {
 
     fn add_page(&mut self, page: usize) {
         self.page_starts.resize(self.page_starts.len().max(page + 1), NO_PAGE);
+        self.margins.resize(self.page_starts.len() * PAGE_SLOTS, 0);
         self.page_starts[page] = self.pages.len() as u32;
         self.pages.extend([Slot { up: 0, alarm: self.unset_alarm }; PAGE_SLOTS]);
     }
+}
+
+#[inline]
+fn margin(headroom: u64) -> u8 {
+    headroom.min(u8::MAX.into()) as u8
 }
 
 #[inline]

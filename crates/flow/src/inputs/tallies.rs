@@ -8,7 +8,7 @@
 
 mod days;
 
-use std::{collections::BTreeMap, hint::black_box, sync::OnceLock};
+use std::{collections::BTreeMap, sync::OnceLock};
 
 use driftwood_lattice::{Lattice, Level, PackedMap};
 
@@ -25,6 +25,8 @@ pub(crate) struct Tallies {
     tallies: ByRelation<Tally>,
     /// Each key once, with the level that it had just before its alarm rang.
     rung: Vec<(RelationId, Key, Level)>,
+    /// The keys for which new rows have set alarms, as far as one past [`NEW_ALARMS_MAX`].
+    new_alarms: Vec<(RelationId, Key)>,
     partitioned: BTreeMap<RelationId, Retention>,
     calendar: Calendar,
 }
@@ -50,8 +52,7 @@ pub(crate) struct Tally {
     present: u64,
 }
 
-/// How many raises [`Tallies::prefetch`] looks at.
-pub(crate) const PREFETCH_MAX: usize = 64;
+const NEW_ALARMS_MAX: usize = 256;
 
 const ALWAYS: u64 = 0;
 const NEVER: u64 = u64::MAX - 1;
@@ -88,16 +89,29 @@ impl Tallies {
         }
     }
 
-    /// Brings the slots that these raises will need into the processor's cache.
-    ///
-    /// It finds them all and then reads them all, in a loop so short that the misses overlap.
+    /// Prepares for raising so many integer `keys`.
+    pub fn warm(&self, id: RelationId, keys: usize) {
+        self.get(id).inspect(|tally| tally.slots.warm(keys));
+    }
+
+    /// Raises integer keys until one needs more than a new number in its slot, and returns that one.
     #[inline]
-    pub fn prefetch(&self, raises: &[(RelationId, &Key, Level)]) {
-        let mut counts = [&0; PREFETCH_MAX];
-        for (count, &(id, key, _)) in counts.iter_mut().zip(raises) {
-            *count = self.get(id).and_then(|tally| tally.slots.in_pages(key)).map_or(&0, |s| &s.up);
+    pub fn raise_while_quiet(
+        &mut self,
+        id: RelationId,
+        counts: &mut impl Iterator<Item = (u32, u64)>,
+    ) -> Option<(u32, u64)> {
+        let tally = self.get_mut(id)?;
+        if tally.kind == TallyKind::Set || !tally.downs.is_empty() {
+            return counts.next();
         }
-        black_box(counts.iter().fold(0, |all, &count| all | count));
+        // A key's first raise must add it to the order, if there is one.
+        let least = u64::from(tally.order.get().is_some());
+        counts.find(|&(key, count)| {
+            let before = tally.slots.raise_below_alarm(key, count, least);
+            tally.present += u64::from((before == Some(0)) & (count != 0));
+            before.is_none()
+        })
     }
 
     #[cold]
@@ -114,12 +128,11 @@ impl Tallies {
         self.get(id).map(|tally| tally.level(key)).unwrap_or_default()
     }
 
-    /// How far each key is from its alarm. The loop is so short that its cache misses overlap.
-    pub fn headrooms(&self, id: RelationId, keys: &[i64]) -> Vec<u64> {
-        let Some(tally) = self.get(id).filter(|_| self.rung.is_empty()) else {
-            return vec![0; keys.len()];
-        };
-        tally.slots.of_ints(keys).map(|slot| slot.alarm.saturating_sub(slot.up)).collect()
+    /// Tells whether a rise of an integer key by an amount may reach its alarm.
+    #[inline]
+    pub fn may_ring(&self, id: RelationId) -> impl Fn(i64, u64) -> bool {
+        let tally = self.get(id).filter(|_| self.rung.is_empty());
+        move |key, amount| tally.is_none_or(|tally| tally.slots.may_ring(key, amount))
     }
 
     /// Asks to hear when `key` reaches `count`.
@@ -128,6 +141,19 @@ impl Tallies {
         if let Some(tally) = self.get_mut(id).filter(|tally| count < tally.slots.unset_alarm()) {
             tally.slots.set_alarm(key, count);
         }
+    }
+
+    /// As [`Self::set_alarm`], for a row that has just come.
+    pub fn set_new_alarm(&mut self, id: RelationId, key: &Key, count: u64) {
+        self.set_alarm(id, key, count);
+        if self.new_alarms.len() <= NEW_ALARMS_MAX {
+            self.new_alarms.push((id, key.clone()));
+        }
+    }
+
+    /// The keys of the new alarms since the last call, or `None` if there were too many to list.
+    pub fn take_new_alarms(&mut self) -> Option<Vec<(RelationId, Key)>> {
+        Some(std::mem::take(&mut self.new_alarms)).filter(|keys| keys.len() <= NEW_ALARMS_MAX)
     }
 
     /// Asks to hear of every rise, from now on.

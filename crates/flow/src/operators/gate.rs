@@ -99,7 +99,7 @@ impl Operator<Row> for Gate {
             if !is_null && self.windows.apply(&key, &window, sign) {
                 let level = pass.tallies.level(self.tally, &key);
                 if sign == Sign::Added {
-                    pass.tallies.set_alarm(self.tally, &key, window.next_change(level));
+                    pass.tallies.set_new_alarm(self.tally, &key, window.next_change(level));
                 }
                 if window.is_open(level) {
                     pass.output.push(window.row, sign);

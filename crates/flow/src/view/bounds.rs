@@ -86,7 +86,7 @@ impl Bounds {
                 let mut meet = |key: &Key| {
                     let level = tallies.level(tally, key);
                     send(outbox, tally, key, need.bound(level));
-                    tallies.set_alarm(tally, key, need.next_change(level));
+                    tallies.set_new_alarm(tally, key, need.next_change(level));
                 };
                 match sign {
                     Sign::Added if self.lookup.is_daily => self

@@ -2,11 +2,12 @@
 //!
 //! In a storm each batch touches thousands of totals, and the next touches many of the same. So only
 //! what a client waits for is shown at once: its own batch, where that changes what devices are sent.
-//! The rest is shown once a round, with each edit, and whenever a reader asks.
+//! So are the counts that an edit compares with new limits. The rest is shown once a round, and whenever
+//! a reader asks.
 //!
 //! The edge's own readers see the tree's root and its overlay. Devices see only the safe part of the root.
 
-use driftwood_lattice::Level;
+use driftwood_lattice::Lane;
 
 use super::{
     Millis, Output, Tuning,
@@ -15,7 +16,7 @@ use super::{
     tree::{SlotSet, Tree},
     tuning::SHOW_MS,
 };
-use crate::Storage;
+use crate::{Cell, Storage};
 
 /// Where the views are behind the tree, and when they must catch up.
 #[derive(Default)]
@@ -67,8 +68,10 @@ impl Views {
         (self.waiting_cells(ledgers) > 0).then_some(self.show_at)
     }
 
+    /// It stops counting once they are more than `prompt_cells`.
     fn waiting_cells(&self, ledgers: &Ledgers) -> usize {
-        ledgers.unshown_count() + self.unread.len()
+        let most = self.prompt_cells.saturating_add(1);
+        ledgers.unshown_count(most) + self.unread.len_up_to(most)
     }
 
     /// Runs new edits and totals through the replicas' views.
@@ -83,42 +86,46 @@ impl Views {
         let shows_lone = std::mem::take(&mut self.has_reader)
             || self.waiting_cells(ledgers) <= self.prompt_cells;
         // An edit can set an alarm that some device's unshown batch has passed already.
-        let shows_all = shows_lone || self.show_at <= now || edits.safe.is_edited();
+        let new_alarms = edits.safe.replica_mut().take_new_alarms();
+        let shows_all = shows_lone || self.show_at <= now || new_alarms.is_none();
+        let slot = |(tally, key)| tree.cells.find(&Cell { tally, lane: Lane::Up, key });
+        let alarmed = Vec::from_iter(new_alarms.into_iter().flatten().filter_map(slot));
         if shows_all {
             self.show_at = now + SHOW_MS;
             match shows_lone {
                 true => ledgers.show_all(tree),
                 false => ledgers.show_most(tree),
             }
+        } else if !alarmed.is_empty() {
+            ledgers.show_cells(&alarmed, tree);
         }
         if is_new_round {
             ledgers.age_withheld();
         }
-        let mut risen = tree.take_risen();
         let (Edits { latest, safe, .. }, Self { unread, withheld, .. }) = (edits, self);
-        risen.iter().for_each(|&slot| unread.insert(slot));
+        unread.merge(&tree.risen);
         // Behind a withheld maximum, a safe one rises unnoticed. So each round looks again.
         if ledgers.take_has_released() || is_new_round {
-            risen.extend(withheld.take());
+            tree.risen.extend(&withheld.take());
         }
-        let level = |slot, total| {
-            let cell = tree.cells.cell(slot);
-            (cell.tally, &cell.key, Level::in_lane(cell.lane, total))
-        };
-        let is_all_safe = !ledgers.has_shown_withheld();
-        safe.raise_all(risen.into_iter().map(|slot| {
-            let total =
-                if is_all_safe { tree.total_at(slot) } else { ledgers.safe_total(slot, tree) };
-            if total < tree.total_at(slot) {
-                withheld.insert(slot);
-            }
-            level(slot, total.max(tree.safe_level(slot)))
-        }));
+        if !tree.risen.is_empty() {
+            let (risen, unsafe_slots) = (tree.risen.take(), ledgers.withheld_slots());
+            tree.cells.raise(safe.replica_mut(), &risen, |slot| {
+                let mut total = tree.total_at(slot);
+                if unsafe_slots.contains(slot) {
+                    total = ledgers.safe_total(slot, tree);
+                    if total < tree.total_at(slot) {
+                        withheld.insert(slot);
+                    }
+                }
+                total.max(tree.safe_level(slot))
+            });
+        }
         if shows_all {
-            latest.raise_all(unread.take().into_iter().map(|it| level(it, tree.shown_at(it))));
+            tree.cells.raise(latest, &unread.take(), |slot| tree.shown_at(slot));
         }
         safe.step();
-        if shows_all {
+        if shows_all || !alarmed.is_empty() {
             ledgers.review_headroom(safe);
         }
         let changes = latest.step().changes;

@@ -110,27 +110,14 @@ impl Publisher {
         self.replica.raise(tally, key, level);
     }
 
-    /// Raises many keys, faster than one by one.
-    pub fn raise_all<'a>(
-        &mut self,
-        levels: impl IntoIterator<Item = (RelationId, &'a Key, Level)>,
-    ) {
-        self.replica.raise_all(levels);
-    }
-
-    /// For each key: a rise by less than this changes nothing that is published, until the next edit.
-    pub fn headrooms(&self, tally: RelationId, keys: &[i64]) -> Vec<u64> {
-        self.replica.headrooms(tally, keys)
+    /// For raising many levels. Edits must be merged, and steps taken, through the publisher.
+    pub(crate) fn replica_mut(&mut self) -> &mut Replica {
+        &mut self.replica
     }
 
     /// Whether a rise of `cell` by `amount` may change the rows of `relation`, if that is published.
     pub fn is_sensitive(&self, relation: RelationId, cell: &crate::Cell, amount: u64) -> bool {
         self.replica.is_sensitive(relation, cell.tally, &cell.key, amount)
-    }
-
-    /// Whether edits have been merged since the last step.
-    pub fn is_edited(&self) -> bool {
-        self.edited
     }
 
     /// A number that changes whenever something that is published does.

@@ -181,6 +181,10 @@ impl Delivery {
 
     /// Whether it is safe, and devices are sent all that it has added here.
     pub fn is_published(&self, ledgers: &Ledgers) -> bool {
+        // This is asked in every turn, and a receipt takes several lookups.
+        if !self.is_confirmed {
+            return false;
+        }
         self.is_reflected() && self.receipt(ledgers).safe && !ledgers.withholds(self.id)
     }
 

@@ -4,6 +4,8 @@
 //!
 //! Invariant: a lookup succeeds only once a keeper that has counted those updates has shown the cells.
 
+use driftwood_flow::Value;
+
 use super::{
     debts::{Account, AccountId, Debts},
     pace::excess_ms,
@@ -11,7 +13,7 @@ use super::{
 use crate::{
     Caller, EdgeId, LedgerId, Millis, Unreflected, Updates, WriterId,
     batch::BatchId,
-    cell::{CellList, Keys},
+    cell::CellList,
     download::Publisher,
     edge::{
         Io, State,
@@ -204,13 +206,13 @@ impl LookupMessage {
 /// The cells that `sums` may take to an alarm. This edge may have counted some of the updates already,
 /// which only makes it look up more.
 fn reaching_alarms(sums: &Sums, publisher: Option<&Publisher>) -> CellList {
-    let headrooms = sums.cells.groups().iter().flat_map(|group| match (&group.keys, publisher) {
-        (Keys::Ints(keys), Some(publisher)) => publisher.headrooms(group.tally, keys),
-        _ => vec![0; group.len()],
-    });
     let mut cells = CellList::default();
-    for ((cell, amount), headroom) in sums.iter().zip(headrooms) {
-        if amount >= headroom {
+    for (cell, amount) in sums.iter() {
+        let is_quiet = match (publisher, &*cell.key) {
+            (Some(it), &[Value::Int(key)]) => !it.replica().may_change(cell.tally)(key, amount),
+            _ => false,
+        };
+        if !is_quiet {
             cells.push(&cell);
         }
     }

@@ -174,7 +174,11 @@ impl Clients {
 
     /// Moves on the inquiries about carried batches. Those who will read next must find all shown.
     pub fn poll(&mut self, is_cut_off: bool, state: &mut State, io: &mut Io) {
-        if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Write(_))) {
+        if self
+            .waiting
+            .iter()
+            .any(|(_, _, open)| matches!(open, Open::Write(write) if write.delivery.is_some()))
+        {
             state.views.refresh();
         }
         if self.waiting.iter().any(|(_, _, open)| matches!(open, Open::Reach(_))) {

@@ -2,8 +2,8 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use driftwood_flow::{App, ByRelation, Combine, Relation, RelationId, TallyKind, Value};
-use driftwood_lattice::Lane;
+use driftwood_flow::{App, ByRelation, Combine, Relation, RelationId, Replica, TallyKind, Value};
+use driftwood_lattice::{Lane, Level};
 use foldhash::{SharedSeed, fast::SeedableRandomState};
 
 use super::{
@@ -29,6 +29,7 @@ pub(in crate::edge) struct Cells {
     small_slots: ByRelation<[Vector<Slot>; 2]>,
     other_slots: HashMap<Cell, Slot, SeedableRandomState>,
     cells: Vec<Cell>,
+    short_names: Vec<ShortName>,
     fingerprints: Vec<u64>,
     combines: Vec<Combine>,
     /// The slots of `other_slots`, which are put in the order of their cells before each use.
@@ -36,6 +37,26 @@ pub(in crate::edge) struct Cells {
     /// The one slot of all the cells that are not [live](Self::is_live). Its numbers are always 0.
     discarding: Option<Slot>,
     has_exports: bool,
+}
+
+/// The usual cell, in a quarter of the memory that a [`Cell`] takes.
+#[derive(Clone, Copy)]
+struct ShortName {
+    tally: RelationId,
+    /// A small integer key in the lane `Up`, or else [`Self::LONG`].
+    key: u32,
+}
+
+impl ShortName {
+    const LONG: u32 = u32::MAX;
+
+    fn of(cell: &Cell) -> Self {
+        let key = match (cell.lane, &*cell.key) {
+            (Lane::Up, &[Value::Int(key @ 0..SMALL_KEYS)]) => key as u32,
+            _ => Self::LONG,
+        };
+        Self { tally: cell.tally, key }
+    }
 }
 
 impl Cells {
@@ -46,6 +67,7 @@ impl Cells {
             small_slots: ByRelation::default(),
             other_slots: HashMap::with_hasher(hasher),
             cells: Vec::new(),
+            short_names: Vec::new(),
             fingerprints: Vec::new(),
             combines: Vec::new(),
             others: Vec::new(),
@@ -93,6 +115,31 @@ impl Cells {
     #[inline]
     pub fn combine(&self, slot: Slot) -> Combine {
         self.combines[slot as usize]
+    }
+
+    /// Raises the cell of each of `slots` in `replica` to its `total`.
+    #[inline]
+    pub fn raise(
+        &self,
+        replica: &mut Replica,
+        mut slots: &[Slot],
+        mut total: impl FnMut(Slot) -> u64,
+    ) {
+        let name = |slot: Slot| self.short_names[slot as usize];
+        while let Some(&first) = slots.first() {
+            let tally = name(first).tally;
+            let is_short =
+                |&&slot: &&Slot| name(slot).tally == tally && name(slot).key != ShortName::LONG;
+            let short = &slots[..slots.iter().take_while(is_short).count()];
+            if short.is_empty() {
+                let Cell { lane, key, .. } = self.cell(first);
+                replica.raise(tally, key, Level::in_lane(*lane, total(first)));
+            } else {
+                replica
+                    .raise_counts(tally, short.iter().map(|&slot| (name(slot).key, total(slot))));
+            }
+            slots = &slots[short.len().max(1)..];
+        }
     }
 
     pub fn find(&self, cell: &Cell) -> Option<Slot> {
@@ -145,6 +192,7 @@ impl Cells {
         *self.discarding.get_or_insert_with(|| {
             // No index has this cell, so it is never found, listed or sent.
             self.cells.push(Cell { tally, lane: Lane::Up, key: 0.into() });
+            self.short_names.push(ShortName { tally, key: ShortName::LONG });
             self.fingerprints.push(0);
             self.combines.push(Combine::Discard);
             self.cells.len() as Slot - 1
@@ -187,6 +235,7 @@ impl Cells {
                     self.others.push(slot);
                 }
             }
+            self.short_names.push(ShortName::of(&cell));
             self.fingerprints.push(cell.fingerprint());
             self.combines.push(combine);
             self.cells.push(cell);

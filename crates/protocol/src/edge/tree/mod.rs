@@ -63,8 +63,8 @@ pub(super) struct Tree {
     waiting: Vec<(usize, Entries)>,
     /// The slots at which merging has raised a node, and not yet those above it.
     touched: SlotSet,
-    /// The slots at which the root or the overlay has risen since the last `take_risen`.
-    risen: SlotSet,
+    /// The slots at which the root or the overlay has risen since the views last emptied this.
+    pub risen: SlotSet,
     overlay: Overlay,
     contests: Contests,
     floor: Counts,
@@ -307,11 +307,6 @@ impl Tree {
     pub fn totals_of(&self, node: Node, slots: &[Slot]) -> Vec<u64> {
         let values = &self.nodes[self.places[&node]].values;
         slots.iter().map(|&slot| values.get(slot)).collect()
-    }
-
-    /// The slots whose totals have risen since the last call.
-    pub fn take_risen(&mut self) -> Vec<Slot> {
-        self.risen.take()
     }
 
     /// The digests of each node that `peer` holds too.

@@ -106,6 +106,7 @@ impl Overlay {
         Ok(overlay)
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.bounds.is_empty()
     }

@@ -18,7 +18,18 @@ pub(super) struct Totals {
     followed_from: Option<u32>,
     last_changed_at: u32,
     digests: Option<(Buckets, u64)>,
+    /// The rises that `digests` does not have yet.
+    undigested: Vec<Rise>,
 }
+
+struct Rise {
+    slot: Slot,
+    before: u64,
+    after: u64,
+}
+
+/// With more rises than this, the digests are worked out afresh.
+const UNDIGESTED_MAX: usize = 512;
 
 /// Digests of a vector's parts, with which two edges find where they differ.
 #[derive(Clone, Debug)]
@@ -29,6 +40,14 @@ impl Buckets {
 
     fn of(fingerprint: u64) -> usize {
         fingerprint as usize % Self::COUNT
+    }
+
+    /// What a total adds to its bucket. One multiplication mixes well enough, since a fingerprint is a
+    /// hash already.
+    #[inline]
+    fn term(fingerprint: u64, total: u64) -> u64 {
+        let product = u128::from(fingerprint) * u128::from(total);
+        product as u64 ^ (product >> 64) as u64
     }
 
     /// Makes the digest of a cell's bucket differ from any peer's.
@@ -61,12 +80,18 @@ impl Totals {
                 if is_followed {
                     *self.changed_at.entry(slot) = tick;
                 }
+                if self.digests.is_some() {
+                    self.undigested.push(Rise { slot, before, after });
+                    if self.undigested.len() > UNDIGESTED_MAX {
+                        (self.digests, self.undigested) = Default::default();
+                    }
+                }
                 has_risen = true;
                 rose(slot, before, after);
             }
         });
         if has_risen {
-            (self.last_changed_at, self.digests, self.is_unsaved) = (tick, None, true);
+            (self.last_changed_at, self.is_unsaved) = (tick, true);
         }
         has_risen
     }
@@ -98,14 +123,22 @@ impl Totals {
 
     /// A digest of each bucket, and one of them all.
     pub fn digests(&mut self, cells: &Cells) -> &(Buckets, u64) {
+        let old = self.digests.take_if(|_| !self.undigested.is_empty());
         self.digests.get_or_insert_with(|| {
-            let mut sums = vec![0_u64; Buckets::COUNT];
-            for (slot, value) in self.values.iter().take(cells.len()) {
-                // One multiplication mixes well enough, since a fingerprint is a hash already.
+            let is_patched = old.is_some();
+            let mut sums = old.map_or_else(|| vec![0; Buckets::COUNT], |(buckets, _)| buckets.0);
+            let add = |Rise { slot, before, after }| {
                 let fingerprint = cells.fingerprint(slot);
-                let product = u128::from(fingerprint) * u128::from(value);
+                let [before, after] = [before, after].map(|it| Buckets::term(fingerprint, it));
                 let sum = &mut sums[Buckets::of(fingerprint)];
-                *sum = sum.wrapping_add(product as u64 ^ (product >> 64) as u64);
+                *sum = sum.wrapping_sub(before).wrapping_add(after);
+            };
+            let rises = self.undigested.drain(..);
+            if is_patched {
+                rises.for_each(add);
+            } else {
+                let all = self.values.iter().take(cells.len());
+                all.map(|(slot, after)| Rise { slot, before: 0, after }).for_each(add);
             }
             let all = sums.iter().fold(0, |all, &sum| mix(all, sum));
             (Buckets(sums), all)
@@ -123,5 +156,28 @@ impl Totals {
         let is_sent =
             Vec::from_iter(slots.map(|slot| differs[Buckets::of(cells.fingerprint(slot))]));
         cells.entries(|slot| u64::from(is_sent[slot as usize]) * self.values.get(slot))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_flow::App;
+    use driftwood_lattice::Lane;
+
+    use super::*;
+    use crate::Cell;
+
+    #[test]
+    fn digests_do_not_depend_on_when_they_were_last_asked_for() {
+        let app = App::from_sql("CREATE TABLE c (k INT PRIMARY KEY, n COUNTER);").unwrap();
+        let (tally, mut cells) = (app.find("c").unwrap(), Cells::new(app.into(), 0));
+        (0..900).for_each(|key| _ = cells.slot_of(Cell { tally, lane: Lane::Up, key: key.into() }));
+        let mut followed = Totals::default();
+        for (count, total) in [3, 1, 0, 511, 512, 513, 900, 2].into_iter().zip(1..) {
+            followed.raise((0..count).map(|slot| (slot, total << 31)), 1, |_, _, _| {});
+            let mut fresh = Totals::default();
+            fresh.raise(followed.values.iter(), 1, |_, _, _| {});
+            assert_eq!(followed.digests(&cells).1, fresh.digests(&cells).1, "after {count} rises");
+        }
     }
 }

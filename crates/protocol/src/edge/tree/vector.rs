@@ -17,7 +17,8 @@ pub(super) struct Counts {
 #[derive(Default)]
 pub(in crate::edge) struct SlotSet {
     bits: Vector<u64>,
-    list: Vec<Slot>,
+    /// The places of the words that are not zero.
+    used: Vec<u32>,
 }
 
 impl<T: Copy + Default> Vector<T> {
@@ -34,6 +35,12 @@ impl<T: Copy + Default> Vector<T> {
         &mut self.0[slot as usize]
     }
 
+    /// The numbers as far as the slot `last`, or further.
+    pub fn up_to(&mut self, last: Slot) -> &mut [T] {
+        self.entry(last);
+        &mut self.0
+    }
+
     /// An edge holds dozens of these, so they grow by an eighth and do not double.
     #[cold]
     fn grow(&mut self, last: usize) {
@@ -46,9 +53,9 @@ impl<T: Copy + Default> Vector<T> {
     ///
     /// A round finds every vector cold. Read in order, one takes as long as a hundred stray misses.
     pub fn warm(&self, uses: usize) {
-        let per_line = 64 / size_of::<T>();
-        if uses > self.0.len() / per_line / 8 {
-            self.0.iter().step_by(per_line).for_each(|&number| _ = std::hint::black_box(number));
+        let lines = self.0.chunks_exact(64 / size_of::<T>());
+        if uses > lines.len() / 8 {
+            lines.for_each(|line| _ = std::hint::black_box(line[0]));
         }
     }
 
@@ -90,33 +97,86 @@ impl Counts {
 }
 
 impl SlotSet {
-    pub fn len(&self) -> usize {
-        self.list.len()
+    pub fn is_empty(&self) -> bool {
+        self.used.is_empty()
+    }
+
+    /// How many slots it has, or at least `most` if it has so many.
+    pub fn len_up_to(&self, most: usize) -> usize {
+        let mut len = 0;
+        for &place in &self.used {
+            len += self.bits.get(place).count_ones() as usize;
+            if len >= most {
+                break;
+            }
+        }
+        len
+    }
+
+    #[inline]
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.bits.get(slot / 64) >> (slot % 64) & 1 == 1
     }
 
     #[inline]
     pub fn insert(&mut self, slot: Slot) {
-        let (word, bit) = (self.bits.entry(slot / 64), 1 << (slot % 64));
-        if *word & bit == 0 {
-            *word |= bit;
-            self.list.push(slot);
-        }
+        self.set_bits(slot / 64, 1 << (slot % 64));
     }
 
-    /// Empties the set. Many slots come out in order, so that what follows reads memory in order.
-    pub fn take(&mut self) -> Vec<Slot> {
-        let mut list = std::mem::take(&mut self.list);
-        if list.len() > self.bits.0.len() {
-            list.clear();
-            for (first, word) in (0..).step_by(64).zip(&mut self.bits.0) {
-                while *word != 0 {
-                    list.push(first + word.trailing_zeros());
-                    *word &= *word - 1;
-                }
-            }
-        } else {
-            list.iter().for_each(|&slot| *self.bits.entry(slot / 64) = 0);
+    pub fn extend(&mut self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.insert(slot));
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.used.iter().for_each(|&place| self.set_bits(place, other.bits.get(place)));
+    }
+
+    /// Whether a slot is new is a toss-up in a storm, so nothing branches on that.
+    #[inline]
+    fn set_bits(&mut self, place: u32, bits: u64) {
+        let word = self.bits.entry(place);
+        if *word == 0 {
+            self.used.push(place);
         }
-        list
+        *word |= bits;
+    }
+
+    /// Empties the set. The slots come out in order, so that what follows reads memory in order.
+    pub fn take(&mut self) -> Vec<Slot> {
+        let mut slots = Vec::with_capacity(self.len_up_to(usize::MAX));
+        self.used.sort_unstable();
+        for place in self.used.drain(..) {
+            let mut word = std::mem::take(self.bits.entry(place));
+            slots.extend((0..word.count_ones()).map(|_| {
+                let slot = 64 * place + word.trailing_zeros();
+                word &= word - 1;
+                slot
+            }));
+        }
+        slots
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_set_gives_each_slot_once_and_in_order() {
+        let (mut set, mut other) = (SlotSet::default(), SlotSet::default());
+        for count in [0, 1, 5, 900, 3] {
+            let slots = Vec::from_iter((0..count).map(|it: Slot| (count - it).pow(2) % 701));
+            let (some, rest) = slots.split_at(slots.len() / 2);
+            set.extend(some);
+            other.extend(rest);
+            set.merge(&other);
+            let expected = BTreeSet::from_iter(slots);
+            assert!((0..800).all(|slot| set.contains(slot) == expected.contains(&slot)));
+            assert_eq!(set.len_up_to(expected.len() + 1), expected.len());
+            assert_eq!(set.take(), Vec::from_iter(expected));
+            assert!(set.is_empty() && other.take().len() <= count as usize);
+        }
     }
 }

@@ -79,10 +79,11 @@ impl Marks {
 
     /// The writer's last span that starts below `place`, or an empty one.
     pub fn below(&self, writer: WriterId, place: u64) -> Span {
-        let here = Run { after: place, last: place };
-        let around = self.touching(writer, here).find(|span| span.start.seq < place);
-        let before = || self.others.range((writer, 0)..(writer, place)).next_back().map(|it| *it.1);
-        around.or_else(before).or_else(|| self.first(writer)).unwrap_or_default()
+        let around = self.others.range((writer, place)..).next();
+        let around = around.filter(|(key, span)| key.0 == writer && span.start.seq < place);
+        let before =
+            || self.others.range(..(writer, place)).next_back().filter(|it| it.0.0 == writer);
+        around.or_else(before).map(|it| *it.1).or_else(|| self.first(writer)).unwrap_or_default()
     }
 
     pub fn covers(&self, writer: WriterId, run: Run) -> bool {
@@ -210,8 +211,7 @@ impl Entry {
 }
 
 fn find(bucket: &[Entry], writer: WriterId) -> Result<usize, usize> {
-    bucket
-        .binary_search_by_key(&u128::from_be_bytes(writer.0), |it| u128::from_be_bytes(it.writer.0))
+    bucket.binary_search_by_key(&writer, |it| it.writer)
 }
 
 fn put(bucket: &mut Vec<Entry>, writer: WriterId, Mark { seq, chain }: Mark) {

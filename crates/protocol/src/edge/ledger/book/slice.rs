@@ -26,7 +26,7 @@ pub(in crate::edge::ledger) struct Slice {
     /// The updates that are in the sums.
     pub whole: Runs,
     pub slots: Vec<Slot>,
-    amounts: Vec<u64>,
+    amounts: Amounts,
     /// How the cells combine: so many in this way, then so many in that.
     combines: Vec<(usize, Combine)>,
     /// In a sealed ledger, what is recorded for each cell instead of being counted. Else empty.
@@ -34,6 +34,18 @@ pub(in crate::edge::ledger) struct Slice {
     pub updates_in_doubt: u32,
     /// How many of the updates in `whole` go to the export.
     pub exported: u64,
+}
+
+/// A number for each cell. Adding a slice waits on memory, so the usual ones take few bytes.
+enum Amounts {
+    Narrow(Vec<u16>),
+    Wide(Vec<u64>),
+}
+
+impl Default for Amounts {
+    fn default() -> Self {
+        Self::Narrow(Vec::new())
+    }
 }
 
 /// The slices that were counted lately. Most are folded within a second, and need not be read and
@@ -91,7 +103,11 @@ impl Slice {
             false => 0,
         };
         let Some(seal) = seal else {
-            let amounts = updates.totals(&ranges, &combines);
+            let are_sums = combines.iter().all(|&(_, combine)| combine == Combine::Sum);
+            let amounts = match are_sums && updates.are_all_ones() {
+                true => Amounts::Narrow(updates.tally(&ranges).0.into_owned()),
+                false => Amounts::Wide(updates.totals(&ranges, &combines)),
+            };
             return Self { spans, whole, amounts, slots, combines, exported, ..Self::default() };
         };
         let (mut amounts, mut doubts) = (vec![0; slots.len()], vec![0; slots.len()]);
@@ -107,6 +123,7 @@ impl Slice {
                 *total = cells.combine(slots[position]).apply(*total, amount);
             });
         }
+        let amounts = Amounts::Wide(amounts);
         Self { spans, whole, slots, amounts, combines, doubts, updates_in_doubt, exported }
     }
 
@@ -131,7 +148,10 @@ impl Slice {
     }
 
     pub fn add_to(&self, totals: &mut Vector<u64>) {
-        self.add(&self.amounts, totals);
+        match &self.amounts {
+            Amounts::Narrow(amounts) => self.add(amounts, totals),
+            Amounts::Wide(amounts) => self.add(amounts, totals),
+        }
     }
 
     pub fn add_doubts_to(&self, totals: &mut Vector<u64>) {
@@ -140,12 +160,13 @@ impl Slice {
         }
     }
 
-    fn add(&self, amounts: &[u64], totals: &mut Vector<u64>) {
-        let mut first = 0;
+    fn add<T: Copy + Into<u64>>(&self, amounts: &[T], totals: &mut Vector<u64>) {
+        let last = self.slots.iter().fold(0, |last, &slot| slot.max(last));
+        let (totals, mut first) = (totals.up_to(last), 0);
         for &(count, combine) in &self.combines {
             for (&slot, &amount) in self.slots[first..][..count].iter().zip(&amounts[first..]) {
-                let total = totals.entry(slot);
-                *total = combine.apply(*total, amount);
+                let total = &mut totals[slot as usize];
+                *total = combine.apply(*total, amount.into());
             }
             first += count;
         }
@@ -153,17 +174,33 @@ impl Slice {
 
     /// Undoes [`Self::add_to`] for the sums. Maxima stay as they are.
     pub fn take_from(&self, totals: &mut Vector<u64>) {
-        let combines = self.combines.iter().flat_map(|&(count, it)| std::iter::repeat_n(it, count));
-        for ((&slot, &amount), combine) in self.slots.iter().zip(&self.amounts).zip(combines) {
+        let mut first = 0;
+        for &(count, combine) in &self.combines {
             if combine == Combine::Sum {
-                *totals.entry(slot) = totals.get(slot).saturating_sub(amount);
+                self.each_amount(first..first + count, |at, amount| {
+                    let total = totals.entry(self.slots[at]);
+                    *total = total.saturating_sub(amount);
+                });
             }
+            first += count;
+        }
+    }
+
+    /// Visits some of its batch's cells, each as its position and what it comes to.
+    #[inline]
+    pub fn each_amount(&self, positions: Range<usize>, mut visit: impl FnMut(usize, u64)) {
+        let positions = positions.start..positions.end.min(self.slots.len());
+        match &self.amounts {
+            Amounts::Narrow(amounts) => positions.for_each(|at| visit(at, amounts[at].into())),
+            Amounts::Wide(amounts) => positions.for_each(|at| visit(at, amounts[at])),
         }
     }
 
     /// What it comes to for each of its batch's cells, in their order.
-    pub fn amounts(&self) -> &[u64] {
-        &self.amounts
+    pub fn amounts(&self) -> Vec<u64> {
+        let mut amounts = Vec::with_capacity(self.slots.len());
+        self.each_amount(0..self.slots.len(), |_, amount| amounts.push(amount));
+        amounts
     }
 
     /// Its size in memory. Its own fields count as a few cells.

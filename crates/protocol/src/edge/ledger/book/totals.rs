@@ -3,7 +3,7 @@
 //! Each reply streams megabytes through the processor's cache, so a slice added alone waits on memory
 //! for nearly every cell. Those added together find the cells that the first of them fetched.
 //!
-//! Invariant: only [`Totals::at_least`] can see that a slice is waiting. Cost: about 1.5 MB of slices.
+//! Invariant: only [`Totals::at_least`] can see that a slice is waiting. Cost: up to 1.5 MB of slices.
 
 use std::sync::Arc;
 
@@ -37,10 +37,11 @@ impl Totals {
 
     /// Every total, with all that has been added.
     pub fn settle(&mut self) -> &mut Vector<u64> {
+        self.sums.warm(self.waiting_cells);
         for slice in self.waiting.drain(..) {
             slice.add_to(&mut self.sums);
             if let Some(changed) = &mut self.changed {
-                slice.slots.iter().for_each(|&slot| changed.insert(slot));
+                changed.extend(&slice.slots);
             }
         }
         self.waiting_cells = 0;
@@ -67,13 +68,13 @@ impl Totals {
     /// Has [`Self::take_changed`] give these slots too.
     pub fn note_changed(&mut self, slots: &[Slot]) {
         if let Some(changed) = &mut self.changed {
-            slots.iter().for_each(|&slot| changed.insert(slot));
+            changed.extend(slots);
         }
     }
 
-    /// At least as many as [`Self::take_changed`] would give.
-    pub fn changed_count(&self) -> usize {
-        self.changed.as_ref().map_or(0, SlotSet::len) + self.waiting_cells
+    /// At least as many as [`Self::take_changed`] would give, or else at least `most`.
+    pub fn changed_count(&self, most: usize) -> usize {
+        self.changed.as_ref().map_or(0, |it| it.len_up_to(most)) + self.waiting_cells
     }
 
     /// The slots that have changed since the last call.

@@ -180,7 +180,7 @@ impl Book {
     /// Judges what it has just counted of a batch. Gives the place up to which a lost total hides that.
     fn hold_back(&mut self, id: BatchId, updates: &Updates, slice: &Slice) -> Option<u64> {
         let mut above_by_node = BTreeMap::new();
-        for (cell, (&slot, &amount)) in slice.slots.iter().zip(slice.amounts()).enumerate() {
+        for (cell, (&slot, amount)) in slice.slots.iter().zip(slice.amounts()).enumerate() {
             for ((_, node), above) in self.orphans.cover(slot, amount) {
                 let none_covered = || vec![None; slice.slots.len()];
                 above_by_node.entry(node).or_insert_with(none_covered)[cell] = Some(above);

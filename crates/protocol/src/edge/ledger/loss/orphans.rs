@@ -469,7 +469,7 @@ impl Book {
         }
         if self.orphans.measured_at != Some(tree.own_hearings) {
             self.measure(tree);
-        } else if self.orphans.unmeasured.len() > 0 {
+        } else if !self.orphans.unmeasured.is_empty() {
             let slots = self.orphans.unmeasured.take();
             self.measure_at(&slots, tree);
         }

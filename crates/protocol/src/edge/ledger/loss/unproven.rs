@@ -284,7 +284,7 @@ impl Book {
         let amounts = BTreeMap::from_iter(slice.slots.iter().zip(slice.amounts()));
         let mut is_unproven = false;
         for (place, total) in decode_under(&batch.under, cells) {
-            let amount = amounts.get(&place.0).map_or(0, |&&it| it);
+            let amount = amounts.get(&place.0).copied().unwrap_or(0);
             if amount > 0 && self.orphans.is_undecided(place, total) {
                 self.orphans.add_unproven(place, total, amount);
                 is_unproven = true;

@@ -101,6 +101,11 @@ impl Ledgers {
         book.is_publishing() && batches.iter().all(|id| book.has_counted(id.writer, id.run()))
     }
 
+    /// Raises the tree at `slots` to all that is safe.
+    pub fn show_cells(&mut self, slots: &[Slot], tree: &mut Tree) {
+        self.books.values_mut().for_each(|book| book.show(slots, tree));
+    }
+
     pub fn show_all(&mut self, tree: &mut Tree) {
         self.books.values_mut().for_each(|book| book.show_all(tree));
     }
@@ -130,26 +135,28 @@ impl Ledgers {
         self.books.values().map(|book| book.shown_sum(slot)).fold(0, u64::saturating_add)
     }
 
-    /// About how many cells have counts that the tree does not show yet.
-    pub fn unshown_count(&self) -> usize {
-        let count = |it: &Book| it.applied_totals.changed_count() + it.withheld.unshown_cells();
+    /// About how many cells have counts that the tree does not show yet. It may stop counting at `most`.
+    pub fn unshown_count(&self, most: usize) -> usize {
+        let count = |it: &Book| it.applied_totals.changed_count(most) + it.withheld.unshown_cells();
         self.books.values().map(count).sum()
     }
 }
 
 /// The amounts of a whole batch that take their cells to an alarm.
 fn beyond_headroom(slice: &Slice, cells: &CellList, publisher: &Publisher) -> Vec<(Slot, u64)> {
-    let (mut amounts, mut beyond) = (slice.slots.iter().zip(slice.amounts()), Vec::new());
+    let (mut first, mut beyond) = (0, Vec::new());
     for group in cells.groups() {
-        let headrooms = match &group.keys {
-            Keys::Ints(keys) => publisher.headrooms(group.tally, keys),
-            Keys::Any(keys) => vec![0; keys.len()],
-        };
-        for (headroom, (&slot, &amount)) in headrooms.into_iter().zip(&mut amounts) {
-            if amount >= headroom {
-                beyond.push((slot, amount));
+        let may_change = publisher.replica().may_change(group.tally);
+        slice.each_amount(first..first + group.len(), |at, amount| {
+            let is_beyond = match &group.keys {
+                Keys::Ints(keys) => may_change(keys[at - first], amount),
+                Keys::Any(_) => true,
+            };
+            if is_beyond {
+                beyond.push((slice.slots[at], amount));
             }
-        }
+        });
+        first += group.len();
     }
     beyond
 }

@@ -22,7 +22,7 @@ use crate::{
             loss::past::Past,
             loss::sealing::Seal,
         },
-        tree::{Cells, Slot, Tree, Vector},
+        tree::{Cells, Slot, SlotSet, Tree, Vector},
     },
     ranges::Runs,
     storage::Space,
@@ -40,6 +40,8 @@ pub(in crate::edge::ledger) struct Withheld {
     unshown_cells: usize,
     /// What the shown parts come to. A maximum cannot be taken back, and stays until none is left.
     shown_totals: Vector<u64>,
+    /// At least the slots at which that is not zero.
+    shown_slots: SlotSet,
 }
 
 /// A withheld part of a batch, while it is not in the tree.
@@ -120,7 +122,7 @@ impl Withheld {
     /// What the tree may hold at `slot` that is not safe.
     #[inline]
     pub fn shown_total(&self, slot: Slot) -> u64 {
-        self.shown_totals.get(slot)
+        if self.shown_slots.contains(slot) { self.shown_totals.get(slot) } else { 0 }
     }
 
     /// Takes the `parts` that are due as shown, and tells `note` where the tree must be raised.
@@ -133,6 +135,7 @@ impl Withheld {
         for (batch, Part { slice, .. }) in self.unshown.extract_if(parts, |_, it| is_due(it)) {
             self.unshown_cells -= slice.weight_cells();
             slice.add_to(&mut self.shown_totals);
+            self.shown_slots.extend(&slice.slots);
             self.shown.insert(batch, slice.runs());
             note(&slice.slots);
         }
@@ -155,7 +158,9 @@ impl Withheld {
         let slice = load(self.shown.get(&id)?)?;
         self.shown.remove(&id);
         match self.shown.is_empty() {
-            true => self.shown_totals = Vector::default(),
+            true => {
+                self.shown_slots.take().into_iter().for_each(|it| *self.shown_totals.entry(it) = 0)
+            }
             false => slice.take_from(&mut self.shown_totals),
         }
         Some(slice)
@@ -168,14 +173,15 @@ impl Withheld {
 }
 
 impl Ledgers {
-    /// Whether the tree holds anything that is not safe.
-    pub fn has_shown_withheld(&self) -> bool {
+    /// At least the slots at which the tree holds something that is not safe.
+    pub fn withheld_slots(&self) -> SlotSet {
+        let mut slots = SlotSet::default();
         let all = self.books.values().map(|book| &book.withheld);
-        all.chain([&self.former]).any(Withheld::has_shown)
+        all.chain([&self.former]).for_each(|it| slots.merge(&it.shown_slots));
+        slots
     }
 
     /// The total that devices may be sent.
-    #[inline]
     pub fn safe_total(&self, slot: Slot, tree: &Tree) -> u64 {
         if self.former.shown_total(slot) > 0 {
             // It may be among the totals that pass for heard, or not, so it cannot be taken out of them.
