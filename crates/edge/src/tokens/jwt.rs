@@ -8,7 +8,7 @@ use jsonwebtoken::{Algorithm, DecodingKey};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Map, Value};
 
-use super::TokenError;
+use super::{TokenError, verified};
 use crate::cluster::{Claims, LEEWAY_S};
 
 /// Nothing in it is to be believed until [`Self::is_signed_by`] has said so.
@@ -59,8 +59,7 @@ impl<'a> Jwt<'a> {
 
     /// The caller chooses `algorithm` by the key, and never by the token.
     pub fn is_signed_by(&self, key: &DecodingKey, algorithm: Algorithm) -> bool {
-        jsonwebtoken::crypto::verify(self.signature, self.message.as_bytes(), key, algorithm)
-            .unwrap_or(false)
+        verified::verify(self.signature, self.message, key, algorithm)
     }
 }
 
