@@ -25,7 +25,6 @@ use super::{
 };
 use crate::{
     connection_limit::ConnectionLimit,
-    network,
     readers::{Reader, Readers},
     socket::{Socket, within},
     tls::WRITE_BYTES,
@@ -112,10 +111,10 @@ impl Guest {
         }
     }
 
-    fn socket(&self, stream: TcpStream, service: &Service) -> io::Result<Socket> {
-        let stream = service.network.admit_client(network::stream(stream)?);
+    fn socket(&self, stream: TcpStream, service: &Service) -> Socket {
+        let stream = service.network.admit_client(Box::new(stream));
         let socket = Socket::new(stream, service.metrics.client_wire.clone(), None, WRITE_LIMIT);
-        Ok(socket.read_by(self.reader.clone()))
+        socket.read_by(self.reader.clone())
     }
 
     /// Ends if its place is needed and it has made no new request. It is owed the open reply.
@@ -143,7 +142,7 @@ async fn serve(
     }
     // A pack costs the core nothing, and ends a sync that it has already paid for. So it needs no turn.
     if first != [TLS_HANDSHAKE] {
-        return Box::pin(plain::answer_requests(guest.socket(stream, service)?, service)).await;
+        return Box::pin(plain::answer_requests(guest.socket(stream, service), service)).await;
     }
     guest.reader.note_holds_replies();
     let turn = service.admission_control.pass(&service.inbox).await;
@@ -159,7 +158,7 @@ async fn converse(
     guest: &Guest,
     service: &Service,
 ) -> io::Result<()> {
-    let socket = guest.socket(stream, service)?;
+    let socket = guest.socket(stream, service);
     let tls = service.keyring.keys().tls.clone();
     let mut stream = match &service.public_certificate {
         Some(public) => within(HANDSHAKE_LIMIT, Box::pin(public.accept(socket, &tls))).await?,

@@ -91,6 +91,8 @@ pub(crate) struct Service {
     pub keyring: Arc<Keyring>,
     pub issuer_keys: Arc<IssuerKeys>,
     pub buffers: Budget,
+    /// The kernel's memory for packs on fast links.
+    pub large_bursts: Budget,
     pub admission_control: AdmissionControl,
     pub retry_slots: RetrySlots,
     pub surveyor: Surveyor,

@@ -122,13 +122,8 @@ impl Exchange {
         match &self.answer.content {
             Content::Pack(pack, range) if self.wants_body => {
                 socket.write_prefix(&head).await?;
-                let mut rest = range.clone();
-                while !rest.is_empty() {
-                    let bytes = socket.write_from_file(&pack.file, rest.clone()).await? as u64;
-                    service.metrics.pack_sent_bytes.inc_by(bytes);
-                    rest.start += bytes;
-                }
-                Ok(())
+                let sent = &service.metrics.pack_sent_bytes;
+                socket.send_file(&pack.file, range.clone(), &service.large_bursts, sent).await
             }
             Content::Error(json) if self.wants_body => {
                 head.extend(json);

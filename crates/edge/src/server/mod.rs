@@ -42,6 +42,7 @@ use crate::{
     network::Direct,
     packs::Packs,
     public_certificate::PublicCertificate,
+    socket::LARGE_BURSTS_BYTES,
     tokens::IssuerKeys,
     webhooks,
 };
@@ -125,6 +126,7 @@ impl Server {
             issuer_keys: Arc::new(IssuerKeys::load(&data)),
             admission_control: AdmissionControl::default(),
             buffers: Budget::new(http::BUFFERS_BYTES),
+            large_bursts: Budget::new(LARGE_BURSTS_BYTES),
             retry_slots: RetrySlots::new(Instant::now()),
             snapshots: http::Snapshots::of(data.clone()),
             surveyor: Surveyor::new(keyring.clone()),

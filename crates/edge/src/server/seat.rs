@@ -37,7 +37,7 @@ impl Seat {
                 Self::alone(options.data.as_deref().unwrap_or(Path::new(ALONE_FOLDER)), options)
             }
         }?;
-        if let Err(error) = socket::limit_unsent(&seat.clients) {
+        if let Err(error) = socket::prepare_for_clients(&seat.clients) {
             tracing::warn!(%error, "cannot bound the kernel's memory for slow clients");
         }
         Ok(seat)

@@ -2,26 +2,27 @@
 //!
 //! It lies under TLS, so it counts what crosses the wire and sees progress within a record.
 
+mod listen;
+mod send_file;
+
 use std::{
     any::Any,
-    fs::File,
-    future::poll_fn,
     io::{self, IoSlice},
-    net::SocketAddr,
-    num::NonZero,
-    ops::Range,
-    os::unix::fs::FileExt,
+    mem::MaybeUninit,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
 
+use bytes::{Buf, Bytes};
+pub(crate) use listen::{accept, bind, listen, prepare_for_clients};
 use prometheus_client::metrics::counter::Counter;
+pub(crate) use send_file::LARGE_BURSTS_BYTES;
 use socket2::SockRef;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt, Interest, ReadBuf},
-    net::{TcpListener, TcpSocket, TcpStream},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
+    net::TcpStream,
     time::{Sleep, sleep},
 };
 
@@ -30,11 +31,8 @@ use crate::{
     readers::{Reader, Wait},
 };
 
-/// How much the kernel takes for a client beyond what the link has accepted. Left alone it takes
-/// megabytes. A small send buffer would also limit what is in flight, and so the speed.
-const UNSENT_BYTES: u32 = 64 << 10;
-/// How much of a file is copied at a time, where the kernel cannot send it.
-const COPY_BYTES: u64 = 32 << 10;
+/// How much one system call reads. TLS asks for 4 KB at a time.
+const READ_AHEAD_BYTES: usize = 32 << 10;
 
 /// A connection to a client or to another edge.
 pub(crate) struct Socket {
@@ -45,6 +43,8 @@ pub(crate) struct Socket {
     /// Only a client has one.
     reader: Option<Arc<Reader>>,
     wait: Option<Wait>,
+    /// Read from the stream, and not yet asked for. It holds no memory while it is empty.
+    read_ahead: Bytes,
     /// A read has found that the other end has closed.
     has_ended: bool,
 }
@@ -71,7 +71,16 @@ impl Socket {
     ) -> Self {
         let patience = |limit| Patience { limit, stalled: None };
         let (reading, writing) = (patience(read_limit), patience(Some(write_limit)));
-        Self { stream, wire, reading, writing, reader: None, wait: None, has_ended: false }
+        Self {
+            stream,
+            wire,
+            reading,
+            writing,
+            reader: None,
+            wait: None,
+            read_ahead: Bytes::new(),
+            has_ended: false,
+        }
     }
 
     /// Tells `reader` whenever a write waits.
@@ -90,21 +99,6 @@ impl Socket {
             bytes = &bytes[sent..];
         }
         self.write_all(bytes).await
-    }
-
-    /// Writes the start of `range`, and says how much. Fails if the file ends before it.
-    pub async fn write_from_file(&mut self, file: &File, range: Range<u64>) -> io::Result<usize> {
-        // Other systems' `sendfile` reports a partial write in another way.
-        if self.tcp().is_none() || !cfg!(target_os = "linux") {
-            let mut chunk = vec![0; COPY_BYTES.min(range.end - range.start) as usize];
-            file.read_exact_at(&mut chunk, range.start)?;
-            return self.write_all(&chunk).await.map(|()| chunk.len());
-        }
-        let sent = poll_fn(|cx| {
-            let poll = poll_send_file(self.tcp().expect("it was just there"), cx, file, &range);
-            self.note_write(cx, poll)
-        });
-        Some(sent.await?).filter(|&bytes| bytes > 0).ok_or(io::ErrorKind::UnexpectedEof.into())
     }
 
     /// The kernel's socket, unless a [`Network`](crate::network::Network) has come between.
@@ -141,59 +135,6 @@ impl Drop for Socket {
     }
 }
 
-fn poll_send_file(
-    tcp: &TcpStream,
-    cx: &mut Context,
-    file: &File,
-    range: &Range<u64>,
-) -> Poll<io::Result<usize>> {
-    let (start, bytes) = (range.start as usize, NonZero::new((range.end - range.start) as usize));
-    loop {
-        ready!(tcp.poll_write_ready(cx))?;
-        match tcp.try_io(Interest::WRITABLE, || SockRef::from(tcp).sendfile(file, start, bytes)) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            outcome => return Poll::Ready(outcome),
-        }
-    }
-}
-
-/// Bounds the kernel's memory for each connection that `listener` accepts from now on.
-pub(crate) fn limit_unsent(listener: &TcpSocket) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    SockRef::from(listener).set_tcp_notsent_lowat(UNSENT_BYTES)?;
-    Ok(())
-}
-
-/// Takes an address. Connections to it are refused until [`listen`] is called.
-pub(crate) fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    if address.is_ipv6() && address.ip().is_unspecified() {
-        // IPv4 too, whatever the system's default is.
-        socket2::SockRef::from(&socket).set_only_v6(false)?;
-    }
-    socket.bind(address)?;
-    Ok(socket)
-}
-
-/// Listens with a backlog that holds a burst of devices. Call it inside the runtime.
-pub(crate) fn listen(socket: TcpSocket) -> io::Result<TcpListener> {
-    socket.listen(4096)
-}
-
-/// The next connection. Failures, such as running out of descriptors, pass in time.
-pub(crate) async fn accept(listener: &TcpListener) -> TcpStream {
-    loop {
-        match listener.accept().await {
-            Ok((stream, _)) => return stream,
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                sleep(Duration::from_millis(100)).await;
-            }
-        }
-    }
-}
-
 /// Fails if `work` takes longer than `limit`.
 pub(crate) async fn within<T>(
     limit: Duration,
@@ -219,12 +160,25 @@ impl AsyncRead for Socket {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
-        let poll = Pin::new(&mut self.stream).poll_read(cx, buffer);
-        let read = buffer.filled().len() - before;
-        self.wire.received.inc_by(read as u64);
-        self.has_ended |= poll.is_ready() && read == 0 && buffer.remaining() > 0;
-        self.reading.watch(cx, poll)
+        if self.read_ahead.is_empty() {
+            let mut space = [MaybeUninit::uninit(); READ_AHEAD_BYTES];
+            let mut space = ReadBuf::uninit(&mut space);
+            let poll = Pin::new(&mut self.stream).poll_read(cx, &mut space);
+            let read = space.filled();
+            self.has_ended |= poll.is_ready() && read.is_empty();
+            ready!(self.reading.watch(cx, poll))?;
+            self.wire.received.inc_by(read.len() as u64);
+            let (asked, ahead) = read.split_at(read.len().min(buffer.remaining()));
+            buffer.put_slice(asked);
+            self.read_ahead = Bytes::copy_from_slice(ahead);
+        } else if self.read_ahead.len() <= buffer.remaining() {
+            buffer.put_slice(&std::mem::take(&mut self.read_ahead));
+        } else {
+            let asked = buffer.remaining();
+            buffer.put_slice(&self.read_ahead[..asked]);
+            self.read_ahead.advance(asked);
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
