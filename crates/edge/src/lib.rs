@@ -28,6 +28,7 @@ mod readers;
 mod sdk_counts;
 mod server;
 mod socket;
+mod threads;
 mod tls;
 mod tokens;
 mod webhooks;

@@ -70,8 +70,8 @@ pub struct ServeOptions {
     )]
     pub allow_origins: Vec<String>,
 
-    /// Threads for TLS and HTTP, beside the core's one. Raise it on a machine with cores to spare
-    /// [default: 1].
+    /// Threads for TLS and HTTP, beside the core's one. Each is used only once those before it are busy
+    /// [default: one fewer than the cores, from 1 to 6].
     #[arg(long, value_name = "N")]
     pub network_threads: Option<NonZero<usize>>,
 

@@ -1,4 +1,4 @@
-//! Lets new connections in one at a time, and only as fast as the edge gets through its work.
+//! Lets new connections in one at a time on each thread, and only as fast as the edge gets through its work.
 //!
 //! A refusal over TLS costs a handshake, so an edge that refused that way would spend its core on
 //! the retries of those that it had refused. A connection that gets no turn is closed before its
@@ -22,10 +22,13 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 const REFUSAL_GAP: Duration = Duration::from_millis(5);
 const REFUSAL_BURST: u32 = 32;
 
-/// The queue of connections that have not begun their handshakes.
+/// One thread's queue of connections that have not begun their handshakes.
+#[derive(Default)]
+pub(super) struct Line(Mutex<()>);
+
+/// What the threads' queues share.
 #[derive(Default)]
 pub(crate) struct AdmissionControl {
-    line: Mutex<()>,
     /// When all refusals so far would have ended, at one each [`REFUSAL_GAP`].
     refusals_end_at: Mutex<Option<Instant>>,
 }
@@ -40,8 +43,8 @@ pub(super) enum Turn {
 
 impl AdmissionControl {
     /// Fails if no turn comes in time, and the edge cannot afford to say so.
-    pub(super) async fn pass(&self, inbox: &Inbox) -> io::Result<Turn> {
-        match self.wait_for_turn(inbox).await {
+    pub(super) async fn pass(&self, line: &Line, inbox: &Inbox) -> io::Result<Turn> {
+        match line.wait_for_turn(inbox).await {
             Ok(()) => Ok(Turn::Taken),
             Err(_) if self.can_afford_refusal(Instant::now()).await => Ok(Turn::Missed),
             Err(error) => Err(error),
@@ -57,10 +60,12 @@ impl AdmissionControl {
         }
         can_afford
     }
+}
 
+impl Line {
     async fn wait_for_turn(&self, inbox: &Inbox) -> io::Result<()> {
         within(WAIT_LIMIT, async {
-            let _turn = self.line.lock().await;
+            let _turn = self.0.lock().await;
             // Links, and connections that are already in, go first.
             yield_now().await;
             while inbox.is_busy() {
@@ -85,9 +90,9 @@ mod tests {
         while !inbox.is_busy() {
             inbox.request(Request::Reach(ReadToken::default())).now_or_never();
         }
-        assert_eq!(admission_control.pass(&inbox).await.unwrap(), Turn::Missed);
+        assert_eq!(admission_control.pass(&Line::default(), &inbox).await.unwrap(), Turn::Missed);
         drop(events.queue.next(Duration::ZERO));
-        assert_eq!(admission_control.pass(&inbox).await.unwrap(), Turn::Taken);
+        assert_eq!(admission_control.pass(&Line::default(), &inbox).await.unwrap(), Turn::Taken);
     }
 
     #[tokio::test]
@@ -98,7 +103,7 @@ mod tests {
         }
         *admission_control.refusals_end_at.lock().await =
             Some(Instant::now() + Duration::from_secs(3600));
-        assert!(admission_control.pass(&inbox).await.is_err());
+        assert!(admission_control.pass(&Line::default(), &inbox).await.is_err());
     }
 
     #[tokio::test]

@@ -19,7 +19,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::{
     BUFFERS_BYTES, Service,
-    admission_control::Turn,
+    admission_control::{Line, Turn},
     plain, router,
     visitor::{Subjects, Visitor},
 };
@@ -27,6 +27,7 @@ use crate::{
     connection_limit::ConnectionLimit,
     readers::{Reader, Readers},
     socket::{Socket, within},
+    threads::{Dispatcher, NetworkThreads},
     tls::WRITE_BYTES,
 };
 
@@ -46,20 +47,36 @@ const BUFFER_BYTES: usize = 128 << 10;
 const TLS_HANDSHAKE: u8 = 0x16;
 
 /// Serves clients until the service is stopping, then waits for their open requests.
-pub(crate) async fn accept_clients(listener: TcpListener, service: Arc<Service>) {
-    let (router, limit) = (router(service.clone()), ConnectionLimit::new(CONNECTIONS));
+pub(crate) fn accept_clients(
+    listener: TcpListener,
+    service: Arc<Service>,
+    threads: &NetworkThreads,
+) -> impl Future<Output = ()> + use<> {
+    let router = router(service.clone());
+    let local = || Local { router: router.clone(), line: Line::default() };
+    accept(listener, service, threads.dispatcher(local))
+}
+
+/// What the connections of one thread share.
+struct Local {
+    router: Router,
+    line: Line,
+}
+
+async fn accept(listener: TcpListener, service: Arc<Service>, dispatcher: Dispatcher<Local>) {
+    let limit = ConnectionLimit::new(CONNECTIONS);
     let (subjects, readers) = (Subjects::default(), Readers::default());
     tokio::spawn(watch_readers(readers.clone(), service.clone()));
     while let Some((stream, place)) =
         service.stopping.run_until_cancelled(limit.admit(&listener)).await
     {
-        let (router, service) = (router.clone(), service.clone());
+        let service = service.clone();
         let visitor = Visitor::new(subjects.clone());
         let guest = Guest { limit: limit.clone(), visitor, reader: readers.new_reader() };
-        tokio::spawn(async move {
+        dispatcher.spawn(stream, |stream, local| async move {
             service.metrics.client_connections.inc();
             tokio::select! {
-                outcome = serve(stream, router, &guest, &service) => {
+                outcome = serve(stream, &local, &guest, &service) => {
                     if let Err(error) = outcome {
                         tracing::debug!(%error, "a client's connection ended");
                     }
@@ -131,7 +148,7 @@ impl Guest {
 
 async fn serve(
     stream: TcpStream,
-    router: Router,
+    local: &Local,
     guest: &Guest,
     service: &Service,
 ) -> io::Result<()> {
@@ -145,10 +162,10 @@ async fn serve(
         return Box::pin(plain::answer_requests(guest.socket(stream, service), service)).await;
     }
     guest.reader.note_holds_replies();
-    let turn = service.admission_control.pass(&service.inbox).await;
+    let turn = service.admission_control.pass(&local.line, &service.inbox).await;
     let turn = turn.inspect_err(|_| _ = service.metrics.turned_away_connections.inc())?;
     // Boxed, so that the thousands who may wait for admission are small.
-    Box::pin(converse(stream, router, turn, guest, service)).await
+    Box::pin(converse(stream, local.router.clone(), turn, guest, service)).await
 }
 
 async fn converse(

@@ -9,7 +9,6 @@ mod seat;
 
 use std::{
     fs,
-    num::NonZero,
     path::{Path, PathBuf},
     sync::Arc,
     thread::{self, JoinHandle},
@@ -23,11 +22,7 @@ use driftwood_store::{Options, Store, WitnessFlaw};
 pub use error::ServeError;
 pub use process::serve;
 use seat::Seat;
-use tokio::{
-    runtime::{self, Runtime},
-    sync::watch,
-    task::spawn_blocking,
-};
+use tokio::{sync::watch, task::spawn_blocking};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -43,6 +38,7 @@ use crate::{
     packs::Packs,
     public_certificate::PublicCertificate,
     socket::LARGE_BURSTS_BYTES,
+    threads::NetworkThreads,
     tokens::IssuerKeys,
     webhooks,
 };
@@ -66,7 +62,7 @@ pub struct Server {
     clients: tokio::task::JoinHandle<()>,
     /// Taken when it has been joined.
     core: Option<JoinHandle<Result<(), ServeError>>>,
-    runtime: Runtime,
+    threads: NetworkThreads,
 }
 
 impl Server {
@@ -78,12 +74,8 @@ impl Server {
         let public_files = options.tls_cert.clone().zip(options.tls_key.clone());
         let public_certificate =
             public_files.map(|(chain, key)| PublicCertificate::load(chain, key)).transpose()?;
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(options.network_threads.map_or(1, NonZero::get))
-            .max_blocking_threads(4)
-            .thread_name("network")
-            .enable_all()
-            .build()?;
+        let threads = NetworkThreads::start(options.network_threads)?;
+        let runtime = threads.first();
         let entered = runtime.enter();
         let Seat { folder, data, url, clients, peers } = Seat::take(options)?;
         let (file, seat) = (folder.file(), EdgeId(options.edge));
@@ -192,10 +184,10 @@ impl Server {
             runtime.spawn(repairs::log_repairs(service.clone()));
             runtime.spawn(keep_file_current(folder.clone(), charter));
         }
-        let clients = runtime.spawn(http::accept_clients(clients, service.clone()));
+        let clients = runtime.spawn(http::accept_clients(clients, service.clone(), &threads));
         tracing::info!(edge = seat.0, url, data = %data.display(), "serving");
         drop(entered);
-        Ok(Self { url, folder, service, clients, core: Some(core), runtime })
+        Ok(Self { url, folder, service, clients, core: Some(core), threads })
     }
 
     /// The base of the edge's HTTP API.
@@ -217,11 +209,11 @@ impl Server {
         let Some(core) = self.core.take() else { return Ok(()) };
         self.service.stopping.cancel();
         let drained = async { tokio::time::timeout(DRAIN_LIMIT, &mut self.clients).await };
-        if self.runtime.block_on(drained).is_err() {
+        if self.threads.first().block_on(drained).is_err() {
             tracing::warn!("stopping with requests still open");
         }
         let handed_on = async { tokio::time::timeout(HAND_ON_LIMIT, hand_on(&self.service)).await };
-        if self.runtime.block_on(handed_on).is_err() {
+        if self.threads.first().block_on(handed_on).is_err() {
             tracing::warn!("stopping with writes that no other edge has; keep this edge's disk");
         }
         self.service.inbox.stop();

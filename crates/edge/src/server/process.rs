@@ -28,7 +28,7 @@ pub fn serve(options: &ServeOptions) -> Result<(), ServeError> {
         Err(error) => tracing::warn!(%error, "cannot raise the limit on open files"),
     }
     let server = Server::start(options)?;
-    server.runtime.spawn(super::memory::give_back_regularly());
+    server.threads.first().spawn(super::memory::give_back_regularly());
     let stopping = server.service.stopping.clone();
     if options.exit_with_parent {
         let stop = stopping.clone().drop_guard();
@@ -37,7 +37,7 @@ pub fn serve(options: &ServeOptions) -> Result<(), ServeError> {
             io::copy(&mut io::stdin(), &mut io::sink())
         })?;
     }
-    server.runtime.block_on(async {
+    server.threads.first().block_on(async {
         let mut terminate = signal(SignalKind::terminate())?;
         let mut interrupt = signal(SignalKind::interrupt())?;
         if options.cluster.is_none() {
