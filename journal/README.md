@@ -69,6 +69,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [checking-flow](checking-flow.md), [checking-replies](checking-replies.md), [large-loads](large-loads.md), [a-cheaper-load-tool](a-cheaper-load-tool.md), [simulation](simulation.md), [seeds-to-scripts](seeds-to-scripts.md), [excuses](excuses.md), [judging-the-guarantee](judging-the-guarantee.md), [model-checking](model-checking.md)
 - [slow-links](slow-links.md): playing a phone's link, and what that showed
 - [serving-packs](serving-packs.md): `sendfile` against TLS, and thousands of slow readers in bounded memory
+- [network-threads](network-threads.md): bursts that follow the link, tokens checked once, more threads, the allocator, and shared streams
 - [many-machines](many-machines.md): checking a load that a thousand machines play
 - [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [a-backlog-that-outran-its-keeper](a-backlog-that-outran-its-keeper.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
 - [mutants](mutants.md), [reviewing-tests](reviewing-tests.md): whether the checks can fail

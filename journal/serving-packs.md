@@ -1,5 +1,7 @@
 # Serving packs to thousands of slow readers
 
+**Partly overturned** by [network-threads.md](network-threads.md): the limit on unsent bytes now follows the link's speed.
+
 **Overturns** the starting design's TLS for everything, for one route. All figures are ours, unless they are the review's.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Tokens, stamps and read tokens
 
+**Partly overturned** by [network-threads.md](network-threads.md): edges now keep a table of verified signatures.
+
 ## Bearer tokens are EdDSA
 
 A token is checked at every sync. Our figures, in µs, median of five runs of 1,000, on a machine that was also building:
