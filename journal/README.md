@@ -27,6 +27,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [safe-counts](safe-counts.md): which counts a phone is sent, and what a carrier may count in a partition
 - [only-keepers-count](only-keepers-count.md): why carriers stopped counting, how an edge shows its own adds, and what a backlog costs
 - [healing](healing.md): a cluster that replaces silent edges by itself
+- [periods](periods.md): the reader's date, several caps, local tallies, and closing old days
 - [export](export.md): billing in PostgreSQL, from spools that keepers copy and a destination that keeps marks
 - [dead-keepers](dead-keepers.md), [sealing](sealing.md), [exact-summaries](exact-summaries.md): a keeper that is gone, a ledger that is lost, and backups
 - [catching-up](catching-up.md): whom an edge waits for after it has lost its disk, and founding

@@ -10,7 +10,10 @@ CREATE TABLE campaigns (
     contract BIGINT NOT NULL,
     cap      BIGINT NOT NULL,
     country  TEXT,  -- NULL: everywhere
-    payload  TEXT NOT NULL
+    payload  TEXT NOT NULL,
+    daily_cap BIGINT NOT NULL DEFAULT 1000000,
+    starts    DATE NOT NULL DEFAULT '2000-01-01',
+    ends      DATE NOT NULL DEFAULT '9999-12-31'
 );
 
 CREATE TABLE targets (game TEXT, campaign BIGINT, PRIMARY KEY (game, campaign));
@@ -20,13 +23,23 @@ CREATE TABLE plays (game TEXT, campaign BIGINT, count COUNTER, PRIMARY KEY (game
 CREATE TABLE billing (game TEXT, campaign BIGINT, count COUNTER, PRIMARY KEY (game, campaign))
   WITH (export = 'only');
 
+-- Edges hold yesterday and today. Every day goes to the export.
+CREATE TABLE spend (day DATE, campaign BIGINT, count COUNTER, PRIMARY KEY (day, campaign))
+  PARTITION BY (day) WITH (keep = 2, export = 'also');
+-- Each phone has its own, which never leaves it.
+CREATE LOCAL TABLE seen (day DATE, campaign BIGINT, count COUNTER, PRIMARY KEY (day, campaign))
+  PARTITION BY (day);
+
 -- A phone's token has the claims `game` and `country`.
 CREATE VIEW ads AS
 SELECT c.id, c.payload
 FROM campaigns c
 JOIN contracts k ON k.id = c.contract
 LEFT JOIN impressions i ON i.campaign = c.id
-WHERE k.active AND i.count < c.cap
+LEFT JOIN spend s ON s.campaign = c.id AND s.day = CURRENT_DATE
+LEFT JOIN seen f ON f.campaign = c.id AND f.day = CURRENT_DATE
+WHERE k.active AND i.count < c.cap AND s.count < c.daily_cap AND f.count < 3
+  AND CURRENT_DATE BETWEEN c.starts AND c.ends
   AND c.id IN (SELECT campaign FROM targets WHERE game = auth.jwt()->>'game')
   AND (c.country IS NULL OR c.country = auth.jwt()->>'country');
 
@@ -45,9 +58,9 @@ JOIN impressions i ON i.campaign = c.id
 WHERE i.count >= c.cap;
 
 GRANT SELECT ON ads TO phone;
-GRANT INSERT ON impressions, plays, billing TO phone;
+GRANT INSERT ON impressions, plays, billing, spend, seen TO phone;
 GRANT SELECT ON plays_by_game TO studio;
-GRANT ALL ON contracts, campaigns, targets, impressions, plays, ads, plays_by_game, capped TO operator;
+GRANT ALL ON contracts, campaigns, targets, impressions, plays, spend, ads, plays_by_game, capped TO operator;
 
 -- A phone counts plays and bills only for its own game.
 CREATE POLICY own ON plays FOR INSERT TO phone WITH CHECK (game = auth.jwt()->>'game');

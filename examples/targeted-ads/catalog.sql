@@ -5,7 +5,9 @@ CREATE TABLE campaigns (
     contract BIGINT NOT NULL,
     cap      BIGINT NOT NULL,
     country  TEXT,
-    payload  TEXT NOT NULL
+    payload  TEXT NOT NULL,
+    daily_cap BIGINT NOT NULL,
+    ends      DATE NOT NULL
 );
 \copy campaigns FROM 'campaigns.csv' WITH (FORMAT csv, HEADER)
 

@@ -53,6 +53,9 @@ pub struct EdgeStatus {
     /// What its clock says, in seconds since 1970.
     #[serde(default)]
     pub clock_s: u64,
+    /// The date that most edges' clocks have reached, by which old days close. Null unless the SQL file uses dates.
+    #[serde(default)]
+    pub agreed_date: Option<String>,
     /// How long the process has run.
     pub uptime_s: u64,
     /// What the process has cost, where the system tells.
@@ -161,7 +164,7 @@ pub struct LedgerStatus {
     pub copying_export: bool,
 }
 
-/// Totals that only grow, since the cluster began. An edge that has lower ones than another lags.
+/// Totals since the cluster began, which fall only when days close. An edge that has lower ones than another lags.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
     /// Edits of tables, counted by the column.

@@ -193,6 +193,13 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
     ] {
         registry.register(name, help, ConstGauge::new(total as f64));
     }
+    if let Some(date) =
+        status.agreed_date.as_ref().and_then(|it| it.parse::<driftwood_flow::Date>().ok())
+    {
+        let help = "How far its clock is past the date by which days close";
+        let days = (status.clock_s / (24 * 60 * 60)).cast_signed() - date.days();
+        registry.register("days_past_agreed_date", help, ConstGauge::new(days));
+    }
     if let Some(process) = status.process {
         let cpu_s = ConstCounter::new(process.cpu_ms as f64 / 1e3);
         registry.register("cpu_seconds", "User and system time of the process", cpu_s);

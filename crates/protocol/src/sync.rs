@@ -107,6 +107,10 @@ pub struct SyncReply {
     pub suspended: Option<RelationId>,
     /// Some of the device's updates may change a list, and no keeper has shown them to this edge.
     pub lacks_own_updates: bool,
+    /// The date that most edges' clocks have reached. It closes old days.
+    pub agreed_date: Option<driftwood_flow::Date>,
+    /// The edge's own clock says that this is today.
+    pub is_date_confirmed: bool,
     /// Differs between edges, and after a restart. A run that has shown an update goes on showing it.
     pub run: u64,
     /// The edge's version, unless that is the one that the device has.

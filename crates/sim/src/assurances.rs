@@ -14,6 +14,7 @@ use driftwood_protocol::{
 
 use super::{
     copies::{Name, UpdateStamp},
+    days::number_of,
     edges::Process,
     operators::Job,
     phones::Phone,
@@ -47,8 +48,9 @@ impl Debt {
         };
         let amount = |level| Some(replica.app().get(*tally)?.tally_kind()?.amount(*op, level).ok());
         let own = replica.level(*tally, key);
-        let mut levels = readings.filter_map(|it| it.levels.get(&(*tally, key[0].as_int()?)));
-        levels.any(|level| amount(own.joined(level)) != amount(own))
+        let mut levels = readings.filter_map(|it| it.levels.get(&(*tally, number_of(key)?)));
+        !replica.has_closed(*tally, key)
+            && levels.any(|level| amount(own.joined(level)) != amount(own))
     }
 }
 

@@ -14,6 +14,7 @@ use driftwood_protocol::{
 };
 
 use super::{
+    days::number_of,
     record::{Claim, Effect, Told},
     world::World,
 };
@@ -93,7 +94,7 @@ impl Contents {
                 let Update { cell, amount } =
                     &updates.unpack()[(stamp.seq - run.after - 1) as usize];
                 let stored = Level::in_lane(cell.lane, *amount);
-                let is_at = |(tally, key)| cell.tally == tally && cell.key[0].as_int() == Some(key);
+                let is_at = |(tally, key)| cell.tally == tally && number_of(&cell.key) == Some(key);
                 match claim.effect {
                     Effect::Adds(place, level) => is_at(place) && level == stored,
                     Effect::Reaches(place, level) => is_at(place) && level.covers(&stored),
@@ -150,7 +151,7 @@ impl Claim {
         for run in &wrote.runs {
             let StoredForm::Batch(body) = &run.form else { continue };
             for (seq, update) in (run.after + 1..).zip(Updates::decode(body)?.unpack()) {
-                let Some(key) = update.cell.key[0].as_int() else { continue };
+                let Some(key) = number_of(&update.cell.key) else { continue };
                 let place = (update.cell.tally, key);
                 // What a write to a set comes to depends on the level that its edge had.
                 if let Effect::Other = self.effect {

@@ -198,6 +198,9 @@ impl World {
         if is_starting {
             self.start(id, clock)?;
         }
+        if let Some((date, process)) = self.date_at(id).zip(self.node(id).process.as_mut()) {
+            process.edge.set_date(date);
+        }
         let has_the_word = !self.node(id).is_founded || self.node(id).has_first_files;
         let EdgeNode { process, disk, doom, is_noted_alone, thawed_at, .. } =
             &mut self.edges[usize::from(id.0)];
@@ -401,7 +404,10 @@ impl World {
         let process = self.edges[usize::from(id.0)].process.as_ref().context("it is down")?;
         let replica = process.edge.replica();
         let (seen, tracers) = (replica.catalog().seen().clone(), replica.read(relation("tracers")));
-        self.record.read(seen, |tally, key| replica.level(tally, key), Some(tracers))
+        let mut reading =
+            self.record.read(seen, |tally, key| replica.level(tally, key), Some(tracers))?;
+        reading.agreed = process.edge.charter().date;
+        self.check_days_at(&process.edge, &reading).map(|()| reading)
     }
 
     pub fn check_edge(&mut self, id: EdgeId) -> Result<()> {

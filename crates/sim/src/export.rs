@@ -16,6 +16,7 @@ use driftwood_protocol::{
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
+    days::{key_of, number_of},
     record::{Effect, Place},
     schema::{APP, KEYS, WIDEST, relation},
     world::{Call, Event, World},
@@ -67,7 +68,7 @@ impl Database {
         self.marks.extend(additions.marks.into_iter().map(|(writer, mark)| (writer, mark.into())));
         for (tally, rows) in additions.rows {
             for (key, value) in rows {
-                self.merge((tally, key[0].as_int().context("a key is no integer")?), value);
+                self.merge((tally, number_of(&key).context("a key is no integer")?), value);
             }
         }
         Ok(())
@@ -154,7 +155,7 @@ impl World {
     fn check_nothing_doubles(&self, database: &Database) -> Result<()> {
         let count = |tally, key: &driftwood_flow::Key| {
             let is_counter = WIDEST[tally].tally_kind() == Some(TallyKind::Counter);
-            let row = key[0].as_int().and_then(|key| database.rows.get(&(tally, key))?.as_int());
+            let row = number_of(key).and_then(|key| database.rows.get(&(tally, key))?.as_int());
             Level::in_lane(Lane::Up, row.filter(|_| is_counter).unwrap_or(0).cast_unsigned())
         };
         self.record.read(Default::default(), count, None).map(drop).context("in the export")
@@ -210,13 +211,19 @@ impl World {
     }
 
     /// What the books have folded at a place. `None` if only a fork's stamps would tell.
-    fn folded_value(&self, place @ (tally, key): Place) -> Option<Value> {
+    fn folded_value(&self, place @ (tally, _): Place) -> Option<Value> {
         let mut due = Database::default();
         let keeper = |ledger| self.edge(*self.layout.keepers(ledger).first()?);
-        if WIDEST[tally].is_live() {
+        let is_closed = self
+            .layout
+            .ledgers()
+            .filter_map(keeper)
+            .any(|it| it.replica().has_closed(tally, &key_of(place)));
+        if WIDEST[tally].is_live() && !is_closed {
             for ledger in self.layout.ledgers() {
-                let total =
-                    |lane| keeper(ledger)?.counted(ledger, &Cell { tally, lane, key: key.into() });
+                let total = |lane| {
+                    keeper(ledger)?.counted(ledger, &Cell { tally, lane, key: key_of(place) })
+                };
                 due.merge(
                     place,
                     value_of(place, Level { up: total(Lane::Up)?, down: total(Lane::Down)? }),

@@ -10,6 +10,7 @@ use driftwood_protocol::device::Device;
 
 use super::{
     copies::Name,
+    days::key_of,
     phones::{Phone, Tables},
     record::{Claim, Effect, Place, Probe, Reading},
     schema::{WIDEST, relation},
@@ -180,9 +181,11 @@ impl World {
             return None;
         }
         let mut replica = Replica::new(model);
+        replica.set_calendar(device.holder().calendar());
         replica.merge(catalog);
         for &(tally, key) in folder.reading.levels.keys().filter(|it| app.get(it.0).is_some()) {
-            replica.raise(tally, &key.into(), device.holder().level(tally, &key.into()));
+            let key = key_of((tally, key));
+            replica.raise(tally, &key, device.holder().level(tally, &key));
         }
         replica.step();
         Some(replica)
@@ -239,8 +242,12 @@ impl World {
     fn model_of_edges(&mut self, number: usize, edges: &Reading) -> Result<Replica> {
         let app = self.first_replica()?.app().clone();
         let mut model = Replica::new(self.model_for(number, &app));
+        model.set_calendar(self.first_replica()?.calendar());
         model.merge(self.first_replica()?.catalog());
-        edges.levels.iter().for_each(|(&(tally, key), &it)| model.raise(tally, &key.into(), it));
+        edges
+            .levels
+            .iter()
+            .for_each(|(&(tally, key), &it)| model.raise(tally, &key_of((tally, key)), it));
         model.step();
         Ok(model)
     }

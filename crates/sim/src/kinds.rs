@@ -22,6 +22,7 @@ const KINDS: &[&str] = &[
     "--export",
     "--slices",
     "--tokens",
+    "--days",
 ];
 
 /// What `--sweep` plays `--pairs` of.
@@ -70,6 +71,18 @@ const PAIRS: &[&str] = &[
     "--slices --upgrades",
     "--slices --slow-links",
     "--slices --healing",
+    "--days --calm",
+    "--days --export",
+    "--days --absences",
+    "--days --seals",
+    "--days --changes",
+    "--days --restores",
+    "--days --double-losses",
+    "--days --aimed 3",
+    "--days --forks",
+    "--days --upgrades",
+    "--days --healing",
+    "--days --slices",
     "--tokens --upgrades",
     "--tokens --seals",
 ];
@@ -124,6 +137,9 @@ pub(super) struct Kind {
     /// Export the tallies, with two exporters that are killed and stay away.
     #[arg(long)]
     export: bool,
+    /// Have days of a few seconds, tallies that close them, and wrong clocks.
+    #[arg(long, conflicts_with = "tokens")]
+    days: bool,
     /// Keep the shipped sizes of packs, which no simulated view reaches, and cut no download.
     #[arg(long)]
     no_packs: bool,
@@ -172,6 +188,7 @@ impl Kind {
         let mix = if self.healing { mix.with_healing(seed) } else { mix };
         let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };
         let mix = if self.large_summaries { mix.with_large_summaries(seed) } else { mix };
+        let mix = if self.days { mix.with_days(seed) } else { mix };
         if self.no_packs { mix } else { mix.with_packs(seed) }
     }
 }

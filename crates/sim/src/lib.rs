@@ -8,6 +8,7 @@ mod aims;
 mod assurances;
 mod changes;
 mod copies;
+mod days;
 mod dice;
 mod digest;
 mod disk;

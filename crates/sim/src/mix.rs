@@ -34,6 +34,8 @@ pub(super) struct Mix {
     pub has_upgrades: bool,
     /// The tallies are exported, by two exporters that come and go.
     pub has_export: bool,
+    /// How long a day lasts, if the application has days.
+    pub day_ms: Option<u64>,
     /// Phones hold slices too, and their claims change.
     pub has_slices: bool,
     /// The SQL file has policies, and phones' roles and claims keep changing.
@@ -73,6 +75,11 @@ impl Weather {
 }
 
 impl Mix {
+    /// With three to eight midnights. It draws nothing, so a seed keeps its faults.
+    pub fn with_days(self, seed: u64) -> Self {
+        Self { day_ms: Some(self.duration_ms / (3 + seed / 2 % 6) + 1), ..self }
+    }
+
     /// No faults, and no clients but those that a script moves.
     pub fn quiet(edges: u16) -> Self {
         Self {
@@ -92,6 +99,7 @@ impl Mix {
             is_calm: false,
             has_upgrades: false,
             has_export: false,
+            day_ms: None,
             has_slices: false,
             has_tokens: false,
             has_absences: false,

@@ -10,6 +10,7 @@ use driftwood_protocol::{
 use rand::{RngExt, seq::IteratorRandom};
 
 use super::{
+    days::key_of,
     record::{Effect, Reading, Told},
     schema::{random_edit, random_tally_op, relation},
     world::{Call, World},
@@ -123,7 +124,7 @@ impl World {
         &mut self,
         (tally, key, op): (RelationId, i64, TallyOp),
     ) -> (Write, Option<Effect>) {
-        (Write::Tally(tally, key.into(), op), self.record.allow(tally, key, op))
+        (Write::Tally(tally, key_of((tally, key)), op), self.record.allow(tally, key, op))
     }
 
     pub fn insert_tracer(&mut self) -> (Write, Option<Effect>) {
@@ -226,8 +227,11 @@ impl World {
             .levels
             .keys()
             .copied()
+            .filter(|&place| !reading.is_closed(place))
             .choose(&mut self.rng)
             .filter(|_| self.rng.random_bool(0.5));
+        // The token of one open key says nothing of other days.
+        reading.agreed = if place.is_some() { self.reader.reading.agreed } else { reading.agreed };
         let known = &self.reader.reading.levels;
         reading
             .levels
@@ -249,8 +253,9 @@ impl World {
         self.reader.version = version;
         // A view that reads a tally in every version of the application, so its token has them all.
         let place = place.filter(|&(tally, _)| process.edge.replica().app().get(tally).is_some());
-        let (read, key) =
-            place.map_or((relation("both_ways"), None), |(tally, key)| (tally, Some(key.into())));
+        let (read, key) = place.map_or((relation("both_ways"), None), |(tally, key)| {
+            (tally, Some(key_of((tally, key))))
+        });
         let token = process.edge.read_token(Some(&self.reader.token), read, key.as_ref());
         self.reader.token = ReadToken::decode(&token.encode())?;
         self.reader.reads += 1;

@@ -15,6 +15,7 @@ use rand::RngExt;
 
 use super::{
     copies::{Name, UpdateStamp},
+    days::{Seen, key_of, level_after},
     dice::Source,
     disk::Disk,
     record::{Effect, Reading, Told},
@@ -88,6 +89,7 @@ pub(super) struct Folder {
     /// The edits that edges had when they answered it.
     pub offered: DotSet,
     pub slices: SliceHistory,
+    pub seen: Seen,
 }
 
 /// One phone's sync at one edge.
@@ -216,6 +218,7 @@ impl World {
 
     fn check_phone(&mut self, number: usize) -> Result<()> {
         self.check_new_doubts(number)?;
+        self.check_days_on_phone(number)?;
         let Phone { device, folder, .. } = &mut self.phones[number];
         self.digest.add_numbers(&[folder.disk.written.0]);
         let holder = device.holder();
@@ -229,6 +232,10 @@ impl World {
             holder.app().get(tally).map_or(Level::default(), |_| holder.level(tally, key))
         };
         let reading = self.record.read(dead, level, holder.read(relation("tracers")));
+        let reading = reading.map(|mut it| {
+            it.agreed = holder.calendar().agreed;
+            it
+        });
         let has_reset = std::mem::replace(&mut folder.resets, device.resets()) < device.resets();
         folder.claims.retain(|&(write, claim)| {
             let stage = device.stage(write);
@@ -254,6 +261,7 @@ impl World {
 
     /// Writes a little, or syncs.
     pub fn use_phone(&mut self, number: usize) -> Result<()> {
+        self.use_days(number)?;
         if self.use_slices(number)? {
             return Ok(());
         }
@@ -298,11 +306,12 @@ impl World {
             Vec::from_iter(ops.iter().map(|&(tally, key, op)| self.record.allow(tally, key, op)));
         let Phone { device, folder, identity, .. } = &mut self.phones[number];
         let before = device.status().saved;
-        let write = device
-            .write(&mut folder.disk, ops.iter().map(|&(tally, key, op)| (tally, key.into(), op)))?;
-        let effects = effects.into_iter().zip(ops).map(|(effect, &(tally, key, _))| {
-            effect
-                .unwrap_or(Effect::Reaches((tally, key), device.holder().level(tally, &key.into())))
+        let write = device.write(
+            &mut folder.disk,
+            ops.iter().map(|&(tally, key, op)| (tally, key_of((tally, key)), op)),
+        )?;
+        let effects = effects.into_iter().zip(ops).map(|(effect, &(tally, key, op))| {
+            effect.unwrap_or(Effect::Reaches((tally, key), level_after(device, (tally, key), op)))
         });
         let effects = Vec::from_iter(effects);
         if folder.disk.commit().is_err() {
@@ -404,6 +413,7 @@ impl World {
     ) -> Result<()> {
         let OpenSync { mut attempt, exchange, tables } = sync;
         let number = attempt.phone;
+        self.tell_phone_the_time(number)?;
         let phone = &mut self.phones[number];
         let chunks = match response {
             _ if phone.launch != attempt.launch => return Ok(()),

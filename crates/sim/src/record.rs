@@ -6,12 +6,13 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use driftwood_flow::{Key, RelationId, Rows, TallyKind, TallyOp};
+use driftwood_flow::{Date, Key, RelationId, Rows, TallyKind, TallyOp};
 use driftwood_lattice::{DotSet, Lattice, Level};
 use driftwood_protocol::{Doubts, EdgeId, LedgerId, Millis, RequestId, Update, VersionId};
 
 use super::{
     copies::{Copies, Name},
+    days::key_of,
     operators::OPERATOR,
     schema::{WIDEST, relation},
     spread::Spread,
@@ -118,6 +119,8 @@ pub(super) struct Reading {
     /// An edge's edits, or the removed dots that a phone knows of.
     pub dots: DotSet,
     pub levels: BTreeMap<Place, Level>,
+    /// The date by which it has closed days. Their levels are at the bottom.
+    pub agreed: Option<Date>,
     tracers: BTreeSet<i64>,
     /// Tracers that this replica has shown and then dropped.
     dropped: BTreeSet<i64>,
@@ -242,7 +245,7 @@ impl Record {
         let has_amount = |sum: Update| match Probe::of_effect(claim.effect) {
             Some(probe) => probe.is_in(&sum),
             None => {
-                (sum.cell.tally, &sum.cell.key) == (tally, &key.into())
+                (sum.cell.tally, &sum.cell.key) == (tally, &key_of((tally, key)))
                     && Level::in_lane(sum.cell.lane, sum.amount).covers(&level)
             }
         };
@@ -290,7 +293,7 @@ impl Record {
         let mut reading = Reading { dots, ..Reading::default() };
         let probes = relation("probes");
         for (&(tally, key), ceiling) in &self.ceilings {
-            let (name, level) = (&WIDEST[tally].name, level(tally, &key.into()));
+            let (name, level) = (&WIDEST[tally].name, level(tally, &key_of((tally, key))));
             ensure!(
                 ceiling.covers(&level),
                 "{name}[{key}] is {level:?}, above all written: {ceiling:?}"
@@ -377,7 +380,11 @@ impl Probe {
 impl Reading {
     pub fn covers(&self, other: &Self) -> bool {
         self.dots.covers(&other.dots)
-            && other.levels.iter().all(|(place, level)| self.levels[place].covers(level))
+            && self.agreed >= other.agreed
+            && other
+                .levels
+                .iter()
+                .all(|(place, level)| self.is_closed(*place) || self.levels[place].covers(level))
     }
 
     /// Moves on to a later reading, which must not have gone backward.
@@ -387,7 +394,9 @@ impl Reading {
             "edits went backward: {:?} are gone",
             self.dots.difference(&next.dots)
         );
-        for (place @ (tally, key), before) in &self.levels {
+        ensure!(next.agreed >= self.agreed, "closed days are open again");
+        for (place @ (tally, key), before) in self.levels.iter().filter(|it| !next.is_closed(*it.0))
+        {
             let (name, after) = (&WIDEST[*tally].name, next.levels[place]);
             ensure!(after.covers(before), "{name}[{key}] went back from {before:?} to {after:?}");
         }

@@ -9,7 +9,7 @@ use std::{
 use driftwood_flow::{App, Edit, RelationId, Row, TallyOp, Value};
 use rand::RngExt;
 
-use super::{dice::Rng, export, upgrades::Shape};
+use super::{days, dice::Rng, export, upgrades::Shape};
 
 /// Few keys, so that writes collide.
 pub(super) const KEYS: i64 = 5;
@@ -17,6 +17,7 @@ pub(super) const KEYS: i64 = 5;
 pub(super) static APP: PerKind = PerKind::new(|| {
     let plain = include_str!("app.sql");
     let sql = if HAS_EXPORT.get() { export::with_exports(plain) } else { plain.into() };
+    let sql = if HAS_DAYS.get() { days::with_days(&sql, HAS_EXPORT.get()) } else { sql };
     Arc::new(App::from_sql(&sql).expect("app.sql is valid"))
 });
 
@@ -29,17 +30,18 @@ pub(super) static WIDEST: PerKind = PerKind::new(|| Shape::WIDEST.sliced(true).a
 thread_local! {
     /// Whether the history that this thread plays exports its tallies, which gives them other ids.
     pub(super) static HAS_EXPORT: Cell<bool> = const { Cell::new(false) };
+    pub(super) static HAS_DAYS: Cell<bool> = const { Cell::new(false) };
 }
 
 /// An application, in the form that suits this thread's history.
 pub(super) struct PerKind {
     make: fn() -> Arc<App>,
-    made: [OnceLock<Arc<App>>; 2],
+    made: [OnceLock<Arc<App>>; 4],
 }
 
 impl PerKind {
     const fn new(make: fn() -> Arc<App>) -> Self {
-        Self { make, made: [OnceLock::new(), OnceLock::new()] }
+        Self { make, made: [const { OnceLock::new() }; 4] }
     }
 }
 
@@ -47,7 +49,8 @@ impl Deref for PerKind {
     type Target = Arc<App>;
 
     fn deref(&self) -> &Arc<App> {
-        self.made[usize::from(HAS_EXPORT.get())].get_or_init(self.make)
+        self.made[usize::from(HAS_EXPORT.get()) + 2 * usize::from(HAS_DAYS.get())]
+            .get_or_init(self.make)
     }
 }
 

@@ -11,6 +11,7 @@ use driftwood_lattice::{Lane, Level};
 use driftwood_protocol::{Cell, Edge, EdgeId, Stage};
 
 use super::{
+    days::key_of,
     edges::{EdgeNode, Process},
     record::{Claim, Effect, Place, Reading},
     schema::WIDEST,
@@ -155,7 +156,7 @@ impl World {
         let adds = self.record.claims.iter().filter(|it| matches!(it.effect, Effect::Adds(..)));
         for place @ (tally, key) in BTreeSet::from_iter(adds.filter_map(|it| it.effect.place())) {
             for lane in [Lane::Up, Lane::Down] {
-                let cell = Cell { tally, lane, key: key.into() };
+                let cell = Cell { tally, lane, key: key_of(place) };
                 let in_book =
                     |ledger| edges.iter().filter_map(|it| it.counted(ledger, &cell)).max();
                 let in_books: u64 = self.layout.ledgers().filter_map(in_book).sum();

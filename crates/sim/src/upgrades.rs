@@ -234,7 +234,7 @@ impl World {
     /// Sometimes a write to `clicks` or `billing`, if `app` has those.
     pub fn random_click(&mut self, app: &App) -> Option<(RelationId, i64, TallyOp)> {
         let Some(clicks) = app.find("clicks").filter(|_| self.rng.random_bool(0.3)) else {
-            return self.random_bill();
+            return self.random_dated_op().or_else(|| self.random_bill());
         };
         Some((clicks, self.rng.random_range(0..KEYS), TallyOp::Add(1)))
     }

@@ -9,6 +9,7 @@ use driftwood_protocol::{Cell, Edge, LedgerId, Millis, VersionId};
 
 use super::{
     copies::Name,
+    days::key_of,
     mix::Weather,
     record::{Claim, Effect, Place, Probe, Reading},
     schema::{WIDEST, relation},
@@ -130,10 +131,11 @@ impl World {
         let replica = edges[0].replica();
         let reading = self.read_edge(edges[0].status(self.now).id)?;
         edges.iter().try_for_each(|edge| self.judge_edge(edge, replica, lost))?;
+        self.judge_days(&edges, &reading)?;
         self.judge_batches(&edges, lost)?;
         judge_views(replica, &reading)?;
         self.judge_claims(&reading)?;
-        self.judge_books(&edges)?;
+        self.judge_books(&edges, &reading)?;
         self.judge_totals(&edges, &reading)?;
         let version = edges[0].charter().versions.current().map(|it| it.id());
         Ok(Agreement { since: self.now, reading, version })
@@ -260,6 +262,7 @@ impl World {
         let mut sums = BTreeMap::<_, Level>::new();
         for claim in required {
             let survives = match claim.effect {
+                effect if effect.place().is_some_and(|place| reading.is_closed(place)) => true,
                 // No edge may show it. `judge_export` looks for it.
                 Effect::Adds(place, _) if !WIDEST[place.0].is_live() => {
                     reading.levels[&place] == Level::default()
@@ -319,7 +322,7 @@ impl World {
 
     /// A total that outlived its update may hide a required write from reads, but not from the write's
     /// own keepers. So each of those must have counted it, whatever else is excused at its key.
-    fn judge_books(&self, edges: &[&Edge]) -> Result<()> {
+    fn judge_books(&self, edges: &[&Edge], reading: &Reading) -> Result<()> {
         let mut all = BTreeMap::<_, Due>::new();
         for (number, claim) in self.record.claims.iter().enumerate() {
             let (Some(stamp), Effect::Adds(place, added)) = (claim.stamp(), claim.effect) else {
@@ -332,10 +335,10 @@ impl World {
                 due.forked |= added.up;
             }
         }
-        all.retain(|(_, place), _| WIDEST[place.0].is_live());
-        for (&(ledger, place @ (tally, key)), Due { sum, forked }) in &all {
+        all.retain(|(_, place), _| WIDEST[place.0].is_live() && !reading.is_closed(*place));
+        for (&(ledger, place @ (tally, _)), Due { sum, forked }) in &all {
             for edge in edges {
-                let total = |lane| edge.counted(ledger, &Cell { tally, lane, key: key.into() });
+                let total = |lane| edge.counted(ledger, &Cell { tally, lane, key: key_of(place) });
                 let Some((up, down)) = total(Lane::Up).zip(total(Lane::Down)) else { continue };
                 // Keepers that have counted different forks merge their totals by max. A fork's
                 // update can then stand in for smaller ones, but for no greater one.
@@ -375,11 +378,12 @@ impl World {
 /// The views, which were kept up step by step, must equal those of a replica that is given the end.
 fn judge_views(replica: &Replica, reading: &Reading) -> Result<()> {
     let mut fresh = Replica::new(replica.app().clone());
+    fresh.set_calendar(replica.calendar());
     fresh.merge(replica.catalog());
     reading
         .levels
         .iter()
-        .for_each(|(&(tally, key), &level)| fresh.raise(tally, &key.into(), level));
+        .for_each(|(&(tally, key), &level)| fresh.raise(tally, &key_of((tally, key)), level));
     fresh.step();
     for (id, relation) in replica.app().relations() {
         let agrees = fresh.read(id).iter().eq(replica.read(id).iter());

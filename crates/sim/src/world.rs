@@ -22,7 +22,7 @@ use super::{
     packs::Packs,
     phones::{Attempt, OpenSync, Phone},
     record::Record,
-    schema::HAS_EXPORT,
+    schema::{HAS_DAYS, HAS_EXPORT},
     slices::Models,
     upgrades::Upgrades,
 };
@@ -108,6 +108,7 @@ pub(super) enum Call {
 
 impl World {
     pub fn new(seed: u64, mix: Mix) -> Self {
+        HAS_DAYS.set(mix.day_ms.is_some());
         HAS_EXPORT.set(mix.has_export);
         let layout = Layout::for_edges(mix.edges);
         let node = |_| EdgeNode { file: layout.clone().into(), ..EdgeNode::default() };

@@ -24,6 +24,10 @@ fn the_tutorial_prints_what_it_says() {
 
 #[test]
 fn the_example_of_targeted_ads_prints_what_it_says() {
+    // Its daily caps would open again at midnight.
+    while std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() % 86_400 > 86_400 - 180 {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
     let guide = include_str!("../../../../examples/targeted-ads/README.md");
     let (desk, postgres, receiver) = (Desk::new(""), Postgres::start(), Receiver::start());
     let guide = guide.replace("$DATABASE", &postgres.url()).replace("$RECEIVER", &receiver.url);

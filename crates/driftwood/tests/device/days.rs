@@ -18,7 +18,8 @@ use serde_json::json;
 
 const SQL: &str = "
     CREATE TABLE campaigns (id BIGINT PRIMARY KEY, daily BIGINT NOT NULL, ends DATE NOT NULL, owner TEXT);
-    CREATE TABLE spend (day DATE, campaign BIGINT, count COUNTER, PRIMARY KEY (day, campaign));
+    CREATE TABLE spend (day DATE, campaign BIGINT, count COUNTER, PRIMARY KEY (day, campaign))
+      PARTITION BY (day) WITH (export = 'never');
     CREATE LOCAL TABLE seen (day DATE, campaign BIGINT, count COUNTER, PRIMARY KEY (day, campaign))
       PARTITION BY (day);
     CREATE LOCAL SET hidden (campaign BIGINT);
@@ -61,6 +62,13 @@ fn pass_midnights(sql: &str) {
     let all_of =
         |relation: &str| ReadRequest { relation: relation.into(), ..ReadRequest::default() };
     assert!(operator.read(&all_of("seen")).unwrap_err().to_string().contains("is local"));
+    let long_ago = ReadRequest {
+        key: serde_json::from_value(json!([day(-2).to_string()])).unwrap(),
+        ..all_of("spend")
+    };
+    eventually(|| {
+        operator.read(&long_ago).is_err_and(|error| error.to_string().contains("is closed"))
+    });
     let rows =
         Client::new(&edges.profile_as("ann", "phone")).unwrap().read(&all_of("ads")).unwrap().rows;
     assert!(rows.iter().any(|row| row["id"] == 3) && rows.iter().all(|row| row["id"] != 5));

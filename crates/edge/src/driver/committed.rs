@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use driftwood_flow::{App, Claims, Key, RelationId, Replica, SliceWatch, Value};
-use driftwood_protocol::{Edge, Millis, ReadToken, Refusal, Status};
+use driftwood_protocol::{Edge, Millis, ReadToken, Refusal, Status, device::DeviceError};
 
 use super::{Feed, feed::Streamed, inbox::Read};
 use crate::{api::ErrorCode, failure::Failure};
@@ -89,6 +89,15 @@ impl Committed<'_> {
     /// Whether `relation` can be read. A sliced view is indexed, over many turns, once this has been asked.
     pub fn want_index(&mut self, relation: RelationId) -> bool {
         self.edge.want_index(relation)
+    }
+
+    /// Fails if `key` starts with a day that `relation` has closed. Without rows it would read as zero.
+    pub fn check_open(&self, relation: RelationId, key: &[Value]) -> Result<(), Failure> {
+        let closed = || DeviceError::DayClosed(self.replica().app()[relation].name.clone());
+        match self.replica().has_closed(relation, key) {
+            true => Err(Failure::new(ErrorCode::Closed, closed().to_string())),
+            false => Ok(()),
+        }
     }
 
     /// Makes `relation` ready to be read for `claims`. Fails if it is a view that cannot be worked out

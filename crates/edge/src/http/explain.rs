@@ -55,9 +55,11 @@ pub(super) async fn why(
     why.await.map(Json)
 }
 
-/// A variable under `view` that `role` may not read.
+/// A variable under `view` that `role` may not read. A local tally is empty at an edge, so it hides nothing.
 pub(super) fn hidden_input(app: &App, role: &str, view: RelationId) -> Option<RelationId> {
-    app.variables_of(view).into_iter().find(|input| !app.may_read(role, *input))
+    app.variables_of(view)
+        .into_iter()
+        .find(|&input| !app[input].is_local() && !app.may_read(role, input))
 }
 
 /// The dataflow graph, with what has passed through it

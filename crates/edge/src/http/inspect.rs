@@ -171,6 +171,7 @@ impl Service {
             run: self.run,
             layout_version: self.charter.borrow().layout.version(),
             clock_s: jsonwebtoken::get_current_timestamp(),
+            agreed_date: self.charter.borrow().date.map(|date| date.to_string()),
             uptime_s: self.started.elapsed().as_secs(),
             process: crate::process::cost(),
             caught_up: !core.catching_up && !core.is_behind && seal_trouble.is_none(),
@@ -239,11 +240,14 @@ fn advise(status: &Status, is_alone: bool) -> Option<String> {
 }
 
 /// A sliced view has no rows of its own, and is left out. Edges that agree on its inputs agree on it.
+/// So is a view whose rows may depend on the edge's own clock.
 fn digests_of(replica: &Replica, is_wanted: impl Fn(RelationId) -> bool) -> Vec<Digest> {
     let relations = replica
         .app()
         .relations()
         .filter(|(id, it)| it.is_live() && is_wanted(*id) && !replica.app().is_sliced(*id));
+    let relations =
+        relations.filter(|(id, it)| !it.is_view() || !replica.app().follows_calendar(*id));
     let digests = relations.map(|(id, relation)| {
         let rows = replica.read(id);
         let digest = format!("{:016x}", rows.digest());

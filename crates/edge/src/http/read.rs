@@ -216,6 +216,7 @@ impl Pinned {
         let picked = self.inbox.read(move |committed| {
             committed.check_current(&app, relation, &role)?;
             committed.check_stale(request.stale)?;
+            committed.check_open(relation, &selection.prefix)?;
             committed.open_for(&selection.claims, relation)?;
             Ok(selection.pick(committed))
         });

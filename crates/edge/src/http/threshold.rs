@@ -55,8 +55,10 @@ pub(super) async fn threshold(
 
     let app = service.app.clone();
     let reached = service.inbox.wait(move |committed| {
-        if let Err(failure) =
-            committed.check_current(&app, relation, &caller.role).and(committed.check_not_behind())
+        if let Err(failure) = committed
+            .check_current(&app, relation, &caller.role)
+            .and(committed.check_not_behind())
+            .and_then(|()| committed.check_open(relation, &selection.prefix))
         {
             return Some(Err(failure));
         }

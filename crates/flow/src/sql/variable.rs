@@ -248,12 +248,6 @@ impl Variable {
             let message = "the file must say what becomes of this tally's closed days";
             return Err(Fault::new(message, help).or_at(column.span));
         }
-        if !is_local {
-            let help = "remove it: only a LOCAL tally drops old days";
-            return Err(
-                Fault::unsupported("PARTITION BY on a shared tally", help).or_at(column.span)
-            );
-        }
         Ok(Retention { is_local, keep_days: Some(keep_days.unwrap_or(KEEP_DAYS_DEFAULT)) })
     }
 

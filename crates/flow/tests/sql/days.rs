@@ -22,7 +22,8 @@ const ADS: &str = "
     CREATE TABLE campaigns (id BIGINT PRIMARY KEY, cap BIGINT NOT NULL, daily BIGINT NOT NULL,
                             starts DATE NOT NULL, ends DATE NOT NULL, owner TEXT);
     CREATE TABLE total (campaign BIGINT PRIMARY KEY, count COUNTER);
-    CREATE TABLE spend (day DATE, campaign BIGINT, count COUNTER, PRIMARY KEY (day, campaign));
+    CREATE TABLE spend (day DATE, campaign BIGINT, count COUNTER, PRIMARY KEY (day, campaign))
+      PARTITION BY (day) WITH (export = 'never');
     CREATE LOCAL TABLE seen (day DATE, campaign BIGINT, count COUNTER, PRIMARY KEY (day, campaign))
       PARTITION BY (day);
     CREATE VIEW ads AS SELECT c.id FROM campaigns c
@@ -145,9 +146,12 @@ fn a_holder_lists_what_a_model_does_whatever_the_date_of_its_publisher() {
                 2..4 => edge.raise(total, &id.into(), add(total, &id.into(), 2)),
                 _ => edge.raise(spend, &key, add(spend, &key, rng.random_range(1..5))),
             }
-            edge.set_calendar(on(if step % 7 == 0 { 400 } else { today }));
-            phone.set_calendar(on(today));
-            edge.step().deltas.iter().for_each(|(id, delta)| _ = phone.merge(*id, delta));
+            let agreed = Date::from_days(today).filter(|_| seed % 2 == 0);
+            edge.set_calendar(Calendar { agreed, ..on(if step % 7 == 0 { 400 } else { today }) });
+            phone.set_calendar(Calendar { agreed, ..on(today) });
+            let outcome = edge.step();
+            outcome.deltas.iter().for_each(|(id, delta)| _ = phone.merge(*id, delta));
+            outcome.interrupted.iter().for_each(|&id| _ = phone.merge(id, &edge.publish(id)));
             phone.step();
 
             let count =

@@ -101,7 +101,12 @@ pub fn sql(input: &[u8]) -> Option<()> {
             let row = Row::new(relation.columns.iter().map(|column| awkward_value(column, turn)));
             let key = Key::new(row[..relation.key_len].iter().cloned());
             if relation.tally_kind().is_some() && relation.accepts_key(&key) && turn < 2 {
-                replica.raise(id, &key, Level { up: 1 + u64::from(is_removal), down: 0 });
+                let level = Level { up: 1 + u64::from(is_removal), down: 0 };
+                replica.raise(id, &key, level);
+                // No edge tells a holder of these.
+                if relation.is_local() {
+                    holder.raise(id, &key, level);
+                }
             }
             let edit = if is_removal {
                 Edit::Delete { table: id, key }

@@ -21,6 +21,7 @@ mod webhooks;
 pub use coordinator::{
     Coordinator, CoordinatorError, Goal, LedgerCopy, Newcomer, Progress, Testimony,
 };
+use driftwood_flow::Date;
 use driftwood_lattice::Lattice;
 pub use election::Election;
 pub(crate) use election::{Count, Vote};
@@ -47,6 +48,8 @@ const ISSUERS: &[u8] = b"issuers";
 const SETTINGS: &[u8] = b"settings";
 /// The record of the webhooks. It is absent until one is added.
 const WEBHOOKS: &[u8] = b"webhooks";
+/// The record of the date. It is absent unless some SQL file has had a use for one.
+const DATE: &[u8] = b"date";
 
 /// The cluster's settings. The default is empty, so a change may leave out the other parts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -81,6 +84,10 @@ pub struct Charter {
     /// Where the rows of views are posted. They hold secrets, so the charter's JSON leaves them out.
     #[serde(skip)]
     pub webhooks: Webhooks,
+    /// The date that most edges' clocks have reached, which closes old days. Only the edges raise it,
+    /// so it has no place in the JSON.
+    #[serde(skip)]
+    pub date: Option<Date>,
 }
 
 impl Charter {
@@ -100,7 +107,9 @@ impl Charter {
         let settings = settings.transpose().map_err(damaged)?.unwrap_or_default();
         let webhooks = disk.get(&Space::Charter.key(&[WEBHOOKS])).map(|it| stored::decode(&it));
         let webhooks = webhooks.transpose().map_err(damaged)?.unwrap_or_default();
+        let date = disk.get(&Space::Charter.key(&[DATE])).map(|it| stored::decode(&it));
         Ok(Some(Self {
+            date: date.transpose().map_err(damaged)?,
             layout,
             roster,
             election,
@@ -134,7 +143,9 @@ impl Charter {
             issuers,
             settings,
             webhooks,
+            date,
         } = self;
+        date.iter().for_each(|date| disk.put(&Space::Charter.key(&[DATE]), &stored::encode(date)));
         let first = (layout, roster, election, versions, seals, keys, revoked, restoration);
         disk.put(&Space::Charter.key(&[]), &stored::encode(&first));
         if !secrets.is_empty() || *started != Roster::default() {
@@ -156,11 +167,16 @@ impl Charter {
 
     /// Equal for equal charters.
     pub fn digest(&self) -> u64 {
-        let digest = xxh3_64(&stored::encode(self));
+        let digest = self.dated(xxh3_64(&stored::encode(self)));
         match self.webhooks.is_empty() {
             true => digest,
             false => xxh3_64_with_seed(&stored::encode(&self.webhooks), digest),
         }
+    }
+
+    /// `digest`, made to differ between dates.
+    pub(crate) fn dated(&self, digest: u64) -> u64 {
+        self.date.map_or(digest, |date| xxh3_64_with_seed(&stored::encode(&date), digest))
     }
 
     /// A number that grows whenever an edge comes, goes or moves.
@@ -173,9 +189,10 @@ impl Charter {
     ///
     /// Edges of different eras tell each other nothing but their charters. So whatever an edge
     /// hears about a ledger or a subtree, it hears from one that has the same keepers in mind.
-    /// Nor does it ever hear of a variable or a column that it does not know.
+    /// Nor does it ever hear of a variable or a column that it does not know, or take totals that
+    /// lack a day which it has not closed.
     pub fn era(&self) -> u64 {
-        xxh3_64_with_seed(&stored::encode(&self.versions), self.seating())
+        self.dated(xxh3_64_with_seed(&stored::encode(&self.versions), self.seating()))
     }
 
     /// A digest of the part of the era that says who keeps what.
@@ -198,7 +215,10 @@ impl Lattice for Charter {
     fn merge(&mut self, other: &Self) -> bool {
         let is_restored = self.restoration < other.restoration;
         self.restoration = self.restoration.max(other.restoration);
+        let is_later = self.date < other.date;
+        self.date = self.date.max(other.date);
         is_restored
+            | is_later
             | self.layout.merge(&other.layout)
             | self.roster.merge(&other.roster)
             | self.versions.merge(&other.versions)

@@ -1,12 +1,17 @@
 //! A device's date. Its shell tells it the time, so it needs no edge to start a new day.
+//!
+//! Each reply brings the date that the cluster has agreed on. The device is never before that, and a
+//! clock that is days past it is corrected, if the edge's own clock confirms the date.
 
 use driftwood_flow::{Calendar, Date};
 use serde::{Deserialize, Serialize};
 
-use super::{Device, DeviceError, local_levels};
-use crate::{OpenError, Storage, storage::Space, stored};
+use super::{Device, DeviceError, local_levels, own_levels::OwnLevel};
+use crate::{OpenError, Storage, SyncReply, storage::Space, stored};
 
 const DAY_S: i64 = 24 * 60 * 60;
+/// Around midnight, even a right clock may be a day past the agreed date.
+const LEAD_DAYS_MIN: i64 = 2;
 /// No time zone is further from UTC.
 const OFFSET_MINUTES_MAX: u32 = 18 * 60;
 
@@ -16,7 +21,19 @@ pub(super) struct Clock {
     /// The time that it was last told.
     #[serde(skip)]
     unix_s: Option<i64>,
+    /// The agreed date in the last reply.
+    #[serde(skip)]
+    last_told: Option<Date>,
     utc_offset_minutes: i32,
+    lead: Option<Lead>,
+}
+
+/// How far the clock was ahead at the last sync.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Lead {
+    days: i64,
+    /// The day that the clock gave then. If it gives an earlier one, it has been set since.
+    measured_on: i64,
 }
 
 impl Clock {
@@ -25,7 +42,10 @@ impl Clock {
         clock.map(Option::unwrap_or_default).map_err(|_| OpenError::Damaged("clock"))
     }
 
-    fn date_at(self, unix_s: i64) -> Option<Date> {
+    fn date_at(self, unix_s: i64, agreed: Option<Date>) -> Option<Date> {
+        let lead = self.lead.filter(|lead| lead.measured_on <= unix_s.div_euclid(DAY_S));
+        let unix_s = unix_s.saturating_sub(lead.map_or(0, |lead| lead.days.saturating_mul(DAY_S)));
+        let unix_s = agreed.map_or(unix_s, |agreed| unix_s.max(agreed.days() * DAY_S));
         let local_s = unix_s.saturating_add(60 * i64::from(self.utc_offset_minutes));
         Date::from_days(local_s.div_euclid(DAY_S))
     }
@@ -53,7 +73,7 @@ impl Device {
 
     /// Its date at this time. `None` outside the years 1 to 9999.
     pub fn date_at(&self, unix_s: i64) -> Option<Date> {
-        self.clock.date_at(unix_s)
+        self.clock.date_at(unix_s, self.holder().calendar().agreed)
     }
 
     /// Has its days begin at the midnight of a zone so far east of UTC, across restarts too.
@@ -72,13 +92,45 @@ impl Device {
         Ok(())
     }
 
-    /// Brings the views and the disk to the device's date.
-    pub(super) fn follow_calendar(&mut self, disk: &mut dyn Storage) {
-        let Some(unix_s) = self.clock.unix_s.filter(|&it| self.is_other_day(it)) else { return };
-        let calendar = Calendar { today: self.date_at(unix_s), ..self.holder().calendar() };
-        self.subscriptions.set_calendar(disk, calendar);
-        if local_levels::restore(disk, self.subscriptions.holder_mut()).is_err() {
-            disk.report_damage("local tally");
+    pub(super) fn receive_date(&mut self, disk: &mut dyn Storage, reply: &SyncReply) {
+        let known = self.holder().calendar().agreed;
+        let Some(told) = reply.agreed_date else { return };
+        self.clock.last_told = Some(told);
+        if Some(told) < known || Some(reply.restoration) < self.record.restoration {
+            return;
+        }
+        if let Some(unix_s) = self.clock.unix_s.filter(|_| reply.is_date_confirmed) {
+            let measured_on = unix_s.div_euclid(DAY_S);
+            let lead = Some(Lead { days: measured_on - told.days(), measured_on });
+            let lead = lead.filter(|lead| lead.days >= LEAD_DAYS_MIN);
+            if std::mem::replace(&mut self.clock.lead, lead) != lead {
+                disk.put(&key(), &stored::encode(&self.clock));
+            }
+        }
+        self.follow_calendar(disk, Some(told));
+    }
+
+    /// At the end of a reset, before the views are read again. A restore from a backup may have undone
+    /// a date that wrong clocks agreed on. An edge that is one day behind has only not heard yet.
+    pub(super) fn take_back_date(&mut self, disk: &mut dyn Storage) {
+        let (held, told) = (self.holder().calendar(), self.clock.last_told);
+        if held.agreed.zip(told).is_some_and(|(known, told)| told.days() + 1 < known.days()) {
+            self.subscriptions.set_calendar(disk, Calendar { agreed: told, ..held });
+        }
+    }
+
+    /// Brings the views and the disk to the device's date, and to the one that is `agreed`.
+    pub(super) fn follow_calendar(&mut self, disk: &mut dyn Storage, agreed: Option<Date>) {
+        let held = self.holder().calendar();
+        let now = self.clock.unix_s.filter(|_| self.uses_days());
+        let today = now.and_then(|it| self.clock.date_at(it, agreed)).or(held.today).or(agreed);
+        if held == (Calendar { today, agreed }) {
+            return;
+        }
+        self.subscriptions.set_calendar(disk, Calendar { today, agreed });
+        let holder = self.subscriptions.holder_mut();
+        if local_levels::restore(disk, holder).and(OwnLevel::erase_closed(disk, holder)).is_err() {
+            disk.report_damage("level of a key");
         }
     }
 }

@@ -86,6 +86,8 @@ impl Device {
         disk: &mut dyn Storage,
         reply: &SyncReply,
     ) -> Result<bool, OpenError> {
+        // First, since the pieces of this reply lack the days that its date closes.
+        self.receive_date(disk, reply);
         let record = &mut self.record;
         // Before its first reply a device has nothing to check, unless damage has taken some of its writes.
         let is_new = record.restoration.is_none() && self.losses.resets == 0;
@@ -136,6 +138,9 @@ impl Device {
         // No edge will send those that are left, so nothing of them can be trusted again.
         for relation in self.losses.outdated.take_if(|_| is_over).into_iter().flatten() {
             self.subscriptions.empty(disk, relation);
+        }
+        if !self.losses.is_resetting() {
+            self.take_back_date(disk);
         }
         self.subscriptions = Subscriptions::open(self.app.clone(), &self.identity.claims, disk)?;
         if is_over {

@@ -54,6 +54,16 @@ impl OwnLevel {
         Self::scan(disk, app, |(tally, key), own| holder.raise(tally, &key, own.level))
     }
 
+    /// Erases the numbers of the days that `holder` has closed.
+    pub fn erase_closed(disk: &mut dyn Storage, holder: &Holder) -> Result<(), OpenError> {
+        let mut closed = Vec::new();
+        Self::scan(disk, holder.app(), |(tally, key), _| {
+            closed.extend(holder.has_closed(tally, &key).then(|| disk_key(tally, &key)));
+        })?;
+        closed.iter().for_each(|key| disk.delete(key));
+        Ok(())
+    }
+
     /// Visits every number on disk.
     pub fn scan(
         disk: &mut dyn Storage,

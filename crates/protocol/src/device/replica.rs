@@ -280,7 +280,7 @@ impl Device {
 
     /// Ends every call that changes anything.
     pub(super) fn conclude(&mut self, disk: &mut dyn Storage) {
-        self.follow_calendar(disk);
+        self.follow_calendar(disk, self.holder().calendar().agreed);
         self.record.save(disk);
         self.tokens.sweep(disk, &self.record.outbox);
         self.changes.extend(self.subscriptions.holder_mut().step().changes);

@@ -33,7 +33,7 @@ pub(super) struct Amendments {
     /// The latest that is known to be on a second disk. Devices are sent this one: they are no
     /// copy of a file, and would have to go back if its only disk were lost.
     pub safe_version: Version,
-    /// Earlier eras that differ from this one only in their versions. What was said in them holds.
+    /// Earlier eras that differ from this one only in their versions or dates. What was said in them holds.
     subsumed_eras: VecDeque<u64>,
     /// The digest of the last charter that was of another application.
     foreign: Option<u64>,
@@ -149,6 +149,10 @@ impl Edge {
         if before.versions != self.charter().versions {
             self.take_up_versions(before.era(), disk);
         }
+        if before.date != self.charter().date {
+            self.subsume_era(before.era());
+            self.close_days(now, disk);
+        }
         if before.seating() != self.charter().seating() {
             self.state.amendments.subsumed_eras.clear();
             self.begin_era(&before.layout, now, disk);
@@ -212,7 +216,7 @@ impl Edge {
         *self.counts.events.entry("versions_taken_up").or_default() += 1;
         self.state.ledgers.note_new_files();
         let State { amendments, edits, tree, .. } = &mut self.state;
-        let Amendments { charter, version, safe_version, subsumed_eras, .. } = amendments;
+        let Amendments { charter, version, safe_version, .. } = amendments;
         *version = charter.versions.current().expect("a merge leaves the greatest standing");
         let vocabulary = Arc::new(charter.versions.vocabulary());
         tree.cells.widen(vocabulary.clone());
@@ -220,10 +224,16 @@ impl Edge {
         if safe_version.id() != version.id() {
             disk.put(&safe_version_key(), &stored::encode(safe_version));
         }
+        self.subsume_era(era_before);
+        self.state.views.refresh();
+    }
+
+    /// Enters the charter's era, in which all that was said in the one before still holds.
+    fn subsume_era(&mut self, era_before: u64) {
+        let Amendments { charter, subsumed_eras, .. } = &mut self.state.amendments;
         subsumed_eras.push_front(era_before);
         subsumed_eras.truncate(COVERED_MAX);
         self.links.set_era(charter.era());
-        self.state.views.refresh();
     }
 
     /// The version in force is on a second disk, or there is none to wait for.

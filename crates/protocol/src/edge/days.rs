@@ -1,13 +1,136 @@
-//! An edge's date.
+//! An edge's date, the date that the cluster agrees on, and the closing of old days.
+//!
+//! An edge whose clock is past the charter's date *votes* for its own, and hellos pass the votes on.
+//! Whoever holds votes of a majority of all the edges raises the charter's date to the least of them.
+//! That date is part of the era, so no edge takes totals that lack a day before it has closed that day.
+//!
+//! Invariant: the charter's date is one that most clocks had reached within the same few seconds.
+//! Cost: a bit for each edge in each hello, for a few rounds a day, and then a pass over the totals.
+
+use std::collections::BTreeMap;
 
 use driftwood_flow::{Calendar, Date};
+use driftwood_wire::edge as proto;
 
-use super::Edge;
+use super::{Edge, Millis, State};
+use crate::{Charter, EdgeId, Layout, Storage, wire::fields};
+
+/// A vote that is not renewed lapses, so clocks that are wrong one after another never add up.
+const VOTE_LIFE_S: u8 = 20;
+
+/// The edge's own date, and the votes that it has heard.
+#[derive(Default)]
+pub(super) struct Clocks {
+    own: Option<Date>,
+    votes: BTreeMap<EdgeId, Vote>,
+}
+
+#[derive(Clone, Copy)]
+struct Vote {
+    date: Date,
+    lapses_at: Millis,
+}
+
+/// The votes for one date that have equally long to live.
+#[derive(Clone, Debug)]
+pub(super) struct DateVotes {
+    date: Date,
+    life_s: u8,
+    /// A bit for each seat.
+    seats: bytes::Bytes,
+}
+
+fields!(DateVotes => proto::DateVotes { date, life_s, seats });
+
+impl Clocks {
+    /// What a hello says. Each hop costs a vote a second, so that it cannot circle for ever.
+    pub fn report(&self, now: Millis) -> Vec<DateVotes> {
+        let mut groups = BTreeMap::<_, Vec<u8>>::new();
+        for (seat, vote) in &self.votes {
+            let life_s = (vote.lapses_at.saturating_sub(now) / 1000).saturating_sub(1) as u8;
+            let (bits, seat) =
+                (groups.entry((vote.date, life_s)).or_default(), usize::from(seat.0));
+            bits.resize(seat / 8 + 1, 0);
+            bits[seat / 8] |= 1 << (seat % 8);
+        }
+        let groups = groups.into_iter().filter(|&((_, life_s), _)| life_s > 0);
+        groups
+            .map(|((date, life_s), bits)| DateVotes { date, life_s, seats: bits.into() })
+            .collect()
+    }
+
+    pub fn on_hello(&mut self, heard: &[DateVotes], layout: &Layout, now: Millis) {
+        for DateVotes { date, life_s, seats } in heard {
+            let lapses_at = now + 1000 * Millis::from(VOTE_LIFE_S.min(*life_s));
+            let has_voted = |&seat: &u16| {
+                seats.get(usize::from(seat / 8)).is_some_and(|it| it >> (seat % 8) & 1 == 1)
+            };
+            for seat in (0..layout.edge_count()).filter(has_voted).map(EdgeId) {
+                if self.votes.get(&seat).is_none_or(|known| known.lapses_at < lapses_at) {
+                    self.votes.insert(seat, Vote { date: *date, lapses_at });
+                }
+            }
+        }
+    }
+
+    /// Renews its own vote. Returns the date that a majority has reached, if that is past the charter's.
+    fn count(&mut self, me: EdgeId, charter: &Charter, now: Millis) -> Option<Date> {
+        let lapses_at = now + 1000 * Millis::from(VOTE_LIFE_S);
+        self.votes.extend(self.own.map(|date| (me, Vote { date, lapses_at })));
+        self.votes.retain(|_, vote| now < vote.lapses_at && Some(vote.date) > charter.date);
+        let dates = charter.layout.edges().map(|edge| Some(self.votes.get(&edge)?.date));
+        let mut dates = Vec::from_iter(dates);
+        // An edge that has not voted sorts first, so it counts against, whether it is in reach or not.
+        dates.sort_unstable();
+        *dates.iter().nth_back(dates.len() / 2)?
+    }
+}
 
 impl Edge {
-    /// Tells it the date in UTC, by its machine's clock. Its own readers get that for `CURRENT_DATE`.
+    /// Tells it the date in UTC, by its machine's clock. Its own readers get that for `CURRENT_DATE`,
+    /// unless the cluster has agreed on a later one.
     pub fn set_date(&mut self, today: Date) {
-        let latest = &mut self.state.edits.latest;
-        latest.set_calendar(Calendar { today: Some(today), ..latest.calendar() });
+        self.clocks.own = Some(today);
+        self.show_date();
+    }
+
+    fn show_date(&mut self) {
+        let agreed = self.charter().date;
+        self.state.is_date_confirmed = agreed.is_some() && self.clocks.own == agreed;
+        self.state
+            .edits
+            .latest
+            .set_calendar(Calendar { today: self.clocks.own.max(agreed), agreed });
+    }
+
+    /// Once a round. An edge that is catching up may have an old layout, with too few edges in it.
+    pub(super) fn mind_clocks(&mut self, now: Millis, disk: &mut dyn Storage) {
+        if !self.replica().app().uses_days() && !self.state.edits.vocabulary.uses_days() {
+            return;
+        }
+        let date = self.clocks.count(self.identity.seat, &self.state.amendments.charter, now);
+        if date.is_some() && !self.identity.catching_up {
+            self.amend(&Charter { date, ..Charter::default() }, now, disk);
+        }
+    }
+
+    /// The charter's date has risen. Whatever holds a number by slot must let go of the closed ones,
+    /// which the next new cells will take.
+    pub(super) fn close_days(&mut self, now: Millis, disk: &mut dyn Storage) {
+        *self.counts.events.entry("dates_agreed").or_default() += 1;
+        let agreed = self.charter().date;
+        let State { ledgers, tree, own_adds, edits, views, .. } = &mut self.state;
+        // After this no summed batch waits, so only vectors are left to clear.
+        ledgers.show_all(tree);
+        if let Some(closed) = tree.close_days(agreed, disk) {
+            ledgers.forget(&closed, &mut tree.cells, now);
+            own_adds.forget(&closed);
+            self.clients.forget(&closed);
+            self.orphan_watch.forget(&closed);
+            self.lag.forget_sums();
+        }
+        edits.safe.close_days(agreed);
+        views.refresh();
+        self.show_date();
     }
 }

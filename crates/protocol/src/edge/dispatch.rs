@@ -162,6 +162,7 @@ impl Edge {
                 if !self.identity.catching_up || self.catch_up.has_an_answer() {
                     self.reports.compare(from, &hello, tree, io);
                 }
+                self.clocks.on_hello(&hello.date_votes, &amendments.charter.layout, now);
                 self.silences.on_hello(from, &hello.silent);
                 // Such an edge may count this edge's copies as safe.
                 let is_needed = hello.counts_on_you && hello.hears_you && !is_retired;

@@ -33,6 +33,7 @@ impl Edge {
             silent: self.silences.report(),
             calm: self.state.edits.unsettled.calm(),
             backlog_age_ms: self.state.ledgers.backlog_age_ms(to, &self.links, now),
+            date_votes: self.clocks.report(now),
             is_backlogged: self.lag.lacks_old_writes(now),
         };
         self.links.send(to, Message::Hello(hello), now);

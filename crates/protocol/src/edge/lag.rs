@@ -141,6 +141,11 @@ impl Lag {
         self.backlogs.insert(mate, Backlog { heard_at: now, told_since, since, sums, is_proved });
     }
 
+    /// Days have closed, so the sums that mates have told are above any that they have now.
+    pub fn forget_sums(&mut self) {
+        self.backlogs.values_mut().for_each(|backlog| backlog.sums = [0; 2]);
+    }
+
     pub fn note_news(&mut self, from: EdgeId, dots: &DotSet, now: Millis) {
         match self.announced.get_mut(&from) {
             Some(Announced { rest, .. }) => {

@@ -214,6 +214,7 @@ pub(super) struct Hello {
     pub backlog_age_ms: u64,
     /// The sender [lacks old writes](super::lag), so others should report its totals.
     pub is_backlogged: bool,
+    pub date_votes: Vec<super::days::DateVotes>,
 }
 
 #[derive(Debug)]

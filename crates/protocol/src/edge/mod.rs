@@ -95,6 +95,7 @@ pub struct Edge {
     links: Links,
     neighbours: Neighbours,
     silences: Silences,
+    clocks: days::Clocks,
     reports: Reports,
     catch_up: CatchUp,
     early: Early,
@@ -181,7 +182,9 @@ impl Edge {
         let vocabulary = Arc::new(stored.versions.vocabulary());
         let is_alone = layout.is_alone(id) && !identity.catching_up;
         let mut edits = Edits::open(&amendments, &vocabulary, run, is_alone, tuning, disk)?;
-        let mut tree = Tree::open(&vocabulary, &layout, id, tuning, secret, disk)?;
+        let mut cells = tree::Cells::new(vocabulary, secret);
+        cells.set_date(stored.date);
+        let mut tree = Tree::open(cells, &layout, id, tuning, disk)?;
         let neighbours = Neighbours::new(&layout, &tree.shape, id);
         let io = &mut Io { now, disk, links: &mut links, counts: &mut counts };
         let mut ledgers = Ledgers::open(id, &stored, vouched, is_alone, tuning, &mut tree, io)?;
@@ -200,6 +203,7 @@ impl Edge {
             amendments,
             roll_call,
             quorum,
+            is_date_confirmed: false,
             incarnation_history,
         };
         state.incarnation_history.begin_at(state.extent());
@@ -209,6 +213,7 @@ impl Edge {
             links,
             neighbours,
             silences: Silences::default(),
+            clocks: days::Clocks::default(),
             reports: Reports::default(),
             catch_up: CatchUp::default(),
             early: Early::default(),

@@ -15,7 +15,7 @@ use driftwood_flow::Combine;
 
 use super::{
     ledger::Ledgers,
-    tree::{Slot, Tree},
+    tree::{ClosedSlots, Slot, Tree},
 };
 
 #[derive(Default)]
@@ -26,6 +26,10 @@ pub(super) struct OrphanWatch {
 }
 
 impl OrphanWatch {
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        self.amounts.iter_mut().for_each(|all| all.retain(|&(slot, _)| !closed.contains(slot)));
+    }
+
     /// Says whether updates may have been hidden since the last call.
     pub fn poll(&mut self, catching_up: bool, ledgers: &Ledgers, tree: &Tree) -> bool {
         if catching_up || ledgers.awaits_mates() {

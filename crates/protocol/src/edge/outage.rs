@@ -25,15 +25,21 @@ pub(super) struct Progress {
     pub edits: u64,
     /// The sum of its totals.
     pub totals: u128,
+    /// The charter's. The sum falls when days close, so sums of different dates cannot be compared.
+    pub date: Option<driftwood_flow::Date>,
 }
 
 impl Progress {
     pub fn of(state: &State) -> Self {
-        Self { edits: state.edits.seen().len(), totals: state.tree.sum() }
+        Self {
+            edits: state.edits.seen().len(),
+            totals: state.tree.sum(),
+            date: state.amendments.charter.date,
+        }
     }
 
     pub fn has_reached(self, other: Self) -> bool {
-        self.edits >= other.edits && self.totals >= other.totals
+        self.edits >= other.edits && (self.date, self.totals) >= (other.date, other.totals)
     }
 }
 
@@ -97,7 +103,14 @@ impl Edge {
             self.neighbours.mates.iter().for_each(|&mate| io.send(mate, Message::WantHello));
         }
         self.next_timer = if self.clients.has_deadlines() { now + POLL_MS } else { self.hello_at };
-        self.links.flush(now).into_iter().chain(replies).collect()
+        // A midnight changes views without a write.
+        let changes = Some(self.state.edits.latest.step().changes).filter(|it| !it.is_empty());
+        self.links
+            .flush(now)
+            .into_iter()
+            .chain(changes.map(Output::Changed))
+            .chain(replies)
+            .collect()
     }
 
     pub(super) fn progress(&self) -> Progress {
@@ -109,6 +122,9 @@ impl Edge {
         if !self.outage.is_on {
             // A peer that has since lost its disk can no longer give what it had.
             if let Some(due) = self.outage.ahead.get_mut(&peer) {
+                if due.date != theirs.date {
+                    (due.date, due.totals) = (theirs.date, theirs.totals);
+                }
                 (due.edits, due.totals) =
                     (due.edits.min(theirs.edits), due.totals.min(theirs.totals));
                 self.outage.heard_at.insert(peer, now);
@@ -122,7 +138,9 @@ impl Edge {
         let edits = self.state.edits.safe.catalog().seen().len().min(first.edits);
         let totals = self.state.tree.sum();
         let has_same_edits = hello.edits_digest == self.state.edits.digest();
-        if has_same_edits && theirs.totals == totals {
+        if theirs.date > self.charter().date {
+            self.outage.ahead.insert(peer, theirs);
+        } else if has_same_edits && theirs.totals == totals {
             self.outage.ahead.remove(&peer);
         } else if !has_same_edits && theirs.edits > edits
             || theirs.totals != totals && theirs.totals > totals.min(first.totals)

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Io,
     ledger::Ledgers,
-    tree::{Entries, Node, Scope, Slot, Tree},
+    tree::{ClosedSlots, Entries, Node, Scope, Slot, Tree},
 };
 use crate::{Epoch, LedgerId, Storage, Updates, batch::BatchId};
 
@@ -81,6 +81,10 @@ struct UnsafeLevels {
 }
 
 impl OwnAdd {
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        closed.redirect(&mut self.slots);
+    }
+
     /// The level that it gives to each of its cells that merge by max.
     pub fn levels(&self, tree: &Tree) -> Vec<(Slot, u64)> {
         let amounts = self.slots.iter().copied().zip(self.amounts.iter().copied());
@@ -173,6 +177,10 @@ impl Baseline {
 }
 
 impl OwnAdds {
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        self.unsafe_levels.levels.retain(|&(slot, _)| !closed.contains(slot));
+    }
+
     /// Notes a stamp that has just been prepared here, as it will most likely be committed here too.
     pub fn note_prepared(&mut self, id: BatchId, updates: &Updates, tree: &Tree) {
         let baseline = Baseline::shown(id.ledger, updates, tree);

@@ -26,12 +26,15 @@ pub(super) struct State {
     pub roll_call: RollCall,
     pub quorum: Quorum,
     pub incarnation_history: IncarnationHistory,
+    /// Its own clock says that the charter's [date](super::days) is today.
+    pub is_date_confirmed: bool,
 }
 
 impl State {
     /// How much reads see now. It only grows.
     pub fn extent(&self) -> Extent {
-        let totals = self.tree.sum() + u128::from(self.tree.overlay_changes());
+        let totals =
+            self.tree.sum() + self.tree.closed_sum() + u128::from(self.tree.overlay_changes());
         Extent { edits: self.edits.logged_count(), totals }
     }
 

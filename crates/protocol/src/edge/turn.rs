@@ -77,6 +77,7 @@ impl Edge {
             }
             edits.on_round(amendments, &self.neighbours, roll_call, io);
             self.state.ledgers.date_arrivals(now);
+            self.mind_clocks(now, *disk);
             self.say_hellos(now);
             self.hand_over_stamps(now, *disk);
             self.mind_repairs(now, *disk);

@@ -105,6 +105,18 @@ macro_rules! scalars {
 }
 scalars!(bool => bool, u8 => u32, u32 => u32, u64 => u64, usize => u64);
 
+impl Wire for driftwood_flow::Date {
+    type Proto = i32;
+
+    fn to_wire(&self) -> i32 {
+        self.days() as i32
+    }
+
+    fn from_wire(days: i32) -> Result<Self, WireError> {
+        Self::from_days(days.into()).ok_or(WireError::Malformed)
+    }
+}
+
 impl Wire for Bytes {
     type Proto = Self;
 

@@ -101,6 +101,10 @@ impl Cluster {
         &self.edges[usize::from(seat)].0
     }
 
+    pub fn disk(&self, seat: u16) -> &MemoryStorage {
+        &self.edges[usize::from(seat)].1
+    }
+
     pub fn edge_mut(&mut self, seat: u16) -> &mut Edge {
         &mut self.edges[usize::from(seat)].0
     }

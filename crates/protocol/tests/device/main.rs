@@ -4,6 +4,7 @@ mod backlog;
 mod cluster;
 mod crossing;
 mod currency;
+mod days;
 mod delivery;
 mod forks;
 mod gaps;

@@ -8,6 +8,7 @@ mod changes;
 mod confirmed;
 mod contests;
 mod counts;
+mod days;
 mod dice;
 mod excuses;
 mod export;

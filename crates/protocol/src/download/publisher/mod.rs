@@ -19,7 +19,7 @@ mod values;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Catalog, Key, LargeJoin, RelationId, Replica, Step};
+use driftwood_flow::{App, Calendar, Catalog, Date, Key, LargeJoin, RelationId, Replica, Step};
 use driftwood_lattice::{DotSet, Lattice, Level};
 
 use self::{
@@ -196,6 +196,22 @@ impl Publisher {
         for (view, _) in app.relations().filter(|(id, it)| it.is_view() && app.is_for_devices(*id))
         {
             _ = if app.is_sliced(view) { self.publish_slices(view) } else { self.publish(view) };
+        }
+    }
+
+    /// Forgets the days that the `agreed` date closes. To the devices that hold a view of one, that
+    /// looks like a restart.
+    pub fn close_days(&mut self, agreed: Option<Date>) {
+        self.step();
+        let published = Vec::from_iter(self.feeds.keys().chain(self.slice_feeds.keys()).copied());
+        self.replica.set_calendar(Calendar { today: None, agreed });
+        self.step();
+        for view in published {
+            _ = if self.replica.app().is_sliced(view) {
+                self.publish_slices(view)
+            } else {
+                self.publish(view)
+            };
         }
     }
 

@@ -50,8 +50,17 @@ pub(super) fn levels(
 }
 
 pub(super) fn forget_levels(disk: &mut dyn Storage, relation: RelationId) {
-    if let Some(record) = read(disk, relation) {
-        write(disk, relation, &StoredSource { levels: Vec::new(), ..record });
+    forget_levels_if(disk, relation, |_| true);
+}
+
+pub(super) fn forget_levels_if(
+    disk: &mut dyn Storage,
+    relation: RelationId,
+    is_forgotten: impl Fn(&(RelationId, Key)) -> bool,
+) {
+    if let Some(mut record) = read(disk, relation) {
+        record.levels.retain(|(place, _)| !is_forgotten(place));
+        write(disk, relation, &record);
     }
 }
 

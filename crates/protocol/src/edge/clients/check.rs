@@ -82,7 +82,11 @@ impl OpenCheck {
         let tree = &state.tree;
         let total_at = |slot| tree.total_at(slot).max(tree.safe_level(slot));
         let total = |cell: &_| tree.cells.find(cell).map_or(0, total_at);
-        while self.totals.pop_if(|it| it.amount <= total(&it.cell)).is_some() {}
+        while self
+            .totals
+            .pop_if(|it| it.amount <= total(&it.cell) || tree.cells.is_closed(&it.cell))
+            .is_some()
+        {}
         let is_held = self.totals.is_empty()
             && self.claims.version <= state.amendments.version.id()
             && state.edits.seen().covers(&self.claims.edits);

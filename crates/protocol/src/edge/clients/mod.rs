@@ -66,6 +66,14 @@ enum Open {
 }
 
 impl Clients {
+    pub fn forget(&mut self, closed: &crate::edge::tree::ClosedSlots) {
+        for (_, _, open) in &mut self.waiting {
+            if let Open::Write(write) = open {
+                write.forget(closed);
+            }
+        }
+    }
+
     pub fn open(disk: &mut dyn Storage, now: Millis) -> Result<Self, OpenError> {
         let debts = Debts::open(disk, now)?;
         Ok(Self {

@@ -240,7 +240,8 @@ fn usage(
             .1
             .map(|(at, n)| (&cells[at], n))
         {
-            let is_set = app[cell.tally].tally_kind() == Some(TallyKind::Set);
+            let is_set =
+                app[cell.tally].tally_kind() == Some(TallyKind::Set) && !tree.cells.is_closed(cell);
             if is_set && length / LENGTH_STEP > tree.total(cell) / LENGTH_STEP + 1 {
                 return Err(Refusal::AheadOfEdge(app[cell.tally].name.clone()));
             }
@@ -257,7 +258,7 @@ fn usage(
         }
         used.keys += tree.cells.count_unknown(group) as u64;
         if let Keys::Any(_) = group.keys {
-            let unknown = group.cells().filter(|cell| tree.cells.find(cell).is_none());
+            let unknown = group.cells().filter(|cell| tree.cells.is_new(cell));
             used.key_bytes += unknown.map(|cell| wire::size(&cell.key)).sum::<usize>();
         }
     }

@@ -52,13 +52,14 @@ pub(in crate::edge) fn extend(
     }
     match cells {
         Some(cells) if can_list(token.levels.keys().chain(cells)) => {
-            token.levels.extend(cells.iter().map(|cell| (cell.clone(), state.tree.total(cell))));
+            let open = cells.iter().filter(|cell| !state.tree.cells.is_closed(cell));
+            token.levels.extend(open.map(|cell| (cell.clone(), state.tree.total(cell))));
         }
         _ => {
             token.levels.clear();
             let (edge, disk_incarnation) = (identity.seat, identity.disk_incarnation());
             // An edge with the same root lacks what only this one's overlay shows.
-            let digest = state.tree.root_digest() ^ u64::from(state.tree.is_overlay_ahead());
+            let digest = totals_digest(state) ^ u64::from(state.tree.is_overlay_ahead());
             token.totals = Some(TotalsAt { edge, disk_incarnation, digest });
             (token.more.totals_revision, token.more.batch) = (Some(revision), None);
         }
@@ -92,6 +93,10 @@ pub(super) fn of_write(
         token.more.batch = batch.map(BatchId::stamps);
     }
     token
+}
+
+fn totals_digest(state: &mut State) -> u64 {
+    state.amendments.charter.dated(state.tree.root_digest())
 }
 
 fn can_list<'a>(cells: impl Iterator<Item = &'a Cell> + Clone) -> bool {
@@ -160,7 +165,7 @@ pub(super) struct OpenReach {
 
 impl OpenReach {
     pub fn start(mut token: ReadToken, catch_up: &CatchUp, state: &mut State) -> Self {
-        token.totals.take_if(|at| at.digest == state.tree.root_digest());
+        token.totals.take_if(|at| at.digest == totals_digest(state));
         Self { token, since: catch_up.moment(), ask_at: 0 }
     }
 
@@ -199,7 +204,9 @@ impl OpenReach {
             return Err(Refusal::BehindToken);
         }
         let ReadToken { version, seen, levels, .. } = &self.token;
-        let has_levels = levels.iter().all(|(cell, &level)| state.tree.total(cell) >= level);
+        let has_levels = levels.iter().all(|(cell, &level)| {
+            state.tree.total(cell) >= level || state.tree.cells.is_closed(cell)
+        });
         let has_version = *version <= state.amendments.version.id();
         if has_version && has_levels && state.edits.seen().covers(seen) {
             Ok(())

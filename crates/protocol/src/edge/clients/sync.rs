@@ -285,6 +285,8 @@ impl OpenSync {
             may_be_stale,
             suspended: None,
             lacks_own_updates: self.lookups.iter().any(|lookup| !lookup.is_shown),
+            agreed_date: state.amendments.charter.date,
+            is_date_confirmed: state.is_date_confirmed,
             run: io.links.run(),
             version: (is_news && has_lists).then(|| version.into()),
             pieces: Vec::new(),

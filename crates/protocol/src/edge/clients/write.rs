@@ -28,7 +28,7 @@ use crate::{
         links::{Links, Written},
         message::Message,
         own_adds::{Bounds, OwnAdd, Priors},
-        tree::Slot,
+        tree::{ClosedSlots, Slot},
         tuning::DETOUR_MS,
     },
 };
@@ -190,7 +190,9 @@ fn sort(
         }
     }
     // No read will ever show the others, so no read token may wait for them.
-    levels.retain(|cell, _| state.tree.cells.is_live(cell.tally));
+    levels.retain(|cell, _| {
+        state.tree.cells.is_live(cell.tally) && !state.tree.cells.is_closed(cell)
+    });
     Ok((edits, updates))
 }
 
@@ -236,6 +238,12 @@ fn update(
 }
 
 impl OpenWrite {
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        self.add.iter_mut().for_each(|add| add.forget(closed));
+        closed.redirect(&mut self.slots);
+        self.unsafe_levels.retain(|&(slot, _)| !closed.contains(slot));
+    }
+
     pub fn start(
         mut stamp: Stamp,
         commit: Commit,

@@ -90,7 +90,7 @@ pub(super) struct Prepared {
 
 impl Edits {
     pub fn open(
-        Amendments { version, safe_version, .. }: &Amendments,
+        Amendments { version, safe_version, charter, .. }: &Amendments,
         vocabulary: &Arc<App>,
         run: u64,
         is_alone: bool,
@@ -99,6 +99,8 @@ impl Edits {
     ) -> Result<Self, OpenError> {
         let mut latest = Replica::new(version.app.clone());
         let mut safe = Publisher::new(safe_version.app.clone(), run);
+        latest.set_calendar(driftwood_flow::Calendar { today: charter.date, agreed: charter.date });
+        safe.close_days(charter.date);
         safe.open_packs(tuning.packs, disk);
         let (mut removals, mut lone) = (Removals::default(), LoneEdits::open(vocabulary, disk)?);
         let checkpoint_bytes = Section::Checkpoint.read(vocabulary, disk, |page| {

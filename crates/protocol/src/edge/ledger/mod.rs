@@ -10,6 +10,7 @@
 //! current session, to a question about that very batch.
 
 mod book;
+mod closing;
 mod loss;
 mod recovery;
 mod replication;

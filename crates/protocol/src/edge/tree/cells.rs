@@ -2,12 +2,14 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use driftwood_flow::{App, ByRelation, Combine, Relation, RelationId, Replica, TallyKind, Value};
+use driftwood_flow::{
+    App, ByRelation, Calendar, Combine, Date, Relation, RelationId, Replica, TallyKind, Value,
+};
 use driftwood_lattice::{Lane, Level};
 use foldhash::{SharedSeed, fast::SeedableRandomState};
 
 use super::{
-    Entries, Vector,
+    ClosedSlots, Entries, Vector,
     entries::{Names, each_marked},
     vector::Counts,
 };
@@ -34,9 +36,13 @@ pub(in crate::edge) struct Cells {
     combines: Vec<Combine>,
     /// The slots of `other_slots`, which are put in the order of their cells before each use.
     others: Vec<Slot>,
-    /// The one slot of all the cells that are not [live](Self::is_live). Its numbers are always 0.
+    /// The one slot of all the cells that are not [live](Self::is_live), or are closed. Its numbers are always 0.
     discarding: Option<Slot>,
     has_exports: bool,
+    /// The date that closes days.
+    agreed: Option<Date>,
+    /// The slots that closed days have left, the lowest last.
+    free: Vec<Slot>,
 }
 
 /// The usual cell, in a quarter of the memory that a [`Cell`] takes.
@@ -72,6 +78,8 @@ impl Cells {
             combines: Vec::new(),
             others: Vec::new(),
             discarding: None,
+            agreed: None,
+            free: Vec::new(),
             has_exports: app.has_exports(),
             app,
         }
@@ -86,6 +94,60 @@ impl Cells {
     /// Whether updates to `tally` are counted in the edges' totals. If not, its keys take no room.
     pub fn is_live(&self, tally: RelationId) -> bool {
         !self.has_exports || self.app.get(tally).is_none_or(Relation::is_live)
+    }
+
+    /// Cells that have slots stay until [`Self::free_closed`].
+    pub fn set_date(&mut self, agreed: Option<Date>) {
+        self.agreed = agreed;
+    }
+
+    /// Whether the cell is of a [closed day](crate::edge::days). Its updates then go only to the export.
+    pub fn is_closed(&self, cell: &Cell) -> bool {
+        let calendar = Calendar { today: None, agreed: self.agreed };
+        self.agreed.is_some()
+            && self
+                .app
+                .get(cell.tally)
+                .is_some_and(|it| it.retention.has_closed(&cell.key, calendar))
+    }
+
+    /// Whether counting the cell would take another slot.
+    pub fn is_new(&self, cell: &Cell) -> bool {
+        self.find(cell).is_none() && !self.is_closed(cell)
+    }
+
+    /// Takes their slots from the closed cells, if there are any.
+    pub(super) fn free_closed(&mut self) -> Option<ClosedSlots> {
+        let (mut slots, open): (Vec<_>, _) =
+            self.others.iter().partition(|&&slot| self.is_closed(self.cell(slot)));
+        let discarding = self.discarding_slot(self.cell(*slots.first()?).tally);
+        slots.sort_unstable();
+        for at in slots.iter().map(|&slot| slot as usize) {
+            // Its tally has no such key, so no edge would take a number for it.
+            let vacant = Cell { key: 0.into(), ..self.cells[at] };
+            self.other_slots.remove(&std::mem::replace(&mut self.cells[at], vacant));
+            (self.fingerprints[at], self.combines[at]) = (0, Combine::Discard);
+        }
+        self.others = open;
+        self.free.extend(&slots);
+        self.free.sort_unstable_by(|a, b| b.cmp(a));
+        Some(ClosedSlots { slots, discarding })
+    }
+
+    /// How the cells of `list`, which have these `slots`, combine: so many in this way, then so many in that.
+    pub fn combines(&self, list: &CellList, mut slots: &[Slot]) -> Vec<(usize, Combine)> {
+        let mut runs = Vec::with_capacity(list.groups().len());
+        for group in list.groups() {
+            let slots = slots.split_off(..group.len()).unwrap_or_default();
+            let run = |slots: &[Slot]| (slots.len(), self.combine(slots[0]));
+            match group.keys {
+                Keys::Ints(_) => runs.push(run(slots)),
+                // Some of these may be of closed days.
+                Keys::Any(_) => runs
+                    .extend(slots.chunk_by(|&a, &b| self.combine(a) == self.combine(b)).map(run)),
+            }
+        }
+        runs
     }
 
     /// Whether updates to `tally` go to the [spool](crate::edge::spool).
@@ -152,20 +214,20 @@ impl Cells {
         }
     }
 
-    /// The slot of a cell, a new one if need be; `None` if the application lacks it.
+    /// The slot of a cell, a new one if need be; `None` if the application lacks it, or no edge holds it.
     pub fn slot_of(&mut self, cell: Cell) -> Option<Slot> {
         let combine = cell.kind(&self.app)?.combine();
-        self.is_live(cell.tally).then(|| self.slot(cell, combine))
+        (self.is_live(cell.tally) && !self.is_closed(&cell)).then(|| self.slot(cell, combine))
     }
 
-    /// How many of these cells have no slot.
+    /// How many of these cells [are new](Self::is_new).
     pub fn count_unknown(&self, group: &Group) -> usize {
         match &group.keys {
             Keys::Ints(keys) if keys.iter().all(|key| (0..SMALL_KEYS).contains(key)) => {
                 let known = self.small(group.tally, group.lane);
                 keys.iter().filter(|&&key| *known.get(key as usize).unwrap_or(&0) == 0).count()
             }
-            _ => group.cells().filter(|cell| self.find(cell).is_none()).count(),
+            _ => group.cells().filter(|cell| self.is_new(cell)).count(),
         }
     }
 
@@ -224,7 +286,10 @@ impl Cells {
     #[inline(never)]
     fn slot(&mut self, cell: Cell, combine: Combine) -> Slot {
         self.find(&cell).unwrap_or_else(|| {
-            let slot = self.cells.len() as Slot;
+            if self.is_closed(&cell) {
+                return self.discarding_slot(cell.tally);
+            }
+            let slot = self.free.pop().unwrap_or(self.cells.len() as Slot);
             match *cell.key {
                 [Value::Int(key @ 0..SMALL_KEYS)] => {
                     let lanes = self.small_slots.get_or_insert_with(cell.tally, Default::default);
@@ -235,10 +300,10 @@ impl Cells {
                     self.others.push(slot);
                 }
             }
-            self.short_names.push(ShortName::of(&cell));
-            self.fingerprints.push(cell.fingerprint());
-            self.combines.push(combine);
-            self.cells.push(cell);
+            put(&mut self.short_names, slot, ShortName::of(&cell));
+            put(&mut self.fingerprints, slot, cell.fingerprint());
+            put(&mut self.combines, slot, combine);
+            put(&mut self.cells, slot, cell);
             slot
         })
     }
@@ -280,11 +345,14 @@ impl Cells {
         let (mut slots, mut totals) = (Vec::new(), Vec::new());
         for (names, numbers) in &entries.0 {
             if let Some(kind) = self.push_named(names, numbers.capacity(), &mut slots) {
-                let is_discarded = slots.last() == self.discarding.as_ref();
-                let most = if is_discarded { 0 } else { kind.total_max() };
+                let most = kind.total_max();
                 totals.extend(numbers.iter().map(|total| if total <= most { total } else { 0 }));
                 totals.resize(slots.len(), 0);
             }
+        }
+        if let Some(discarding) = self.discarding {
+            let discarded = totals.iter_mut().zip(&slots).filter(|(_, slot)| **slot == discarding);
+            discarded.for_each(|(total, _)| *total = 0);
         }
         slots.into_iter().zip(totals)
     }
@@ -309,6 +377,14 @@ impl Cells {
                 Some(kind)
             }
         }
+    }
+}
+
+/// `slot` is in `list`, or just past its end.
+fn put<T>(list: &mut Vec<T>, slot: Slot, item: T) {
+    match list.get_mut(slot as usize) {
+        Some(place) => *place = item,
+        None => list.push(item),
     }
 }
 

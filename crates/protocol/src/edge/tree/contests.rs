@@ -266,6 +266,15 @@ impl Tree {
         result
     }
 
+    /// Ends the contests of closed days. It must come while their cells still have slots.
+    pub(super) fn forget_closed_contests(&mut self, disk: &mut dyn Storage) {
+        let is_closed = |slot| self.cells.is_closed(self.cells.cell(slot));
+        let Contests { all, unsaved, news } = &mut self.contests;
+        unsaved.extend(all.extract_if(.., |id, _| is_closed(id.slot)).map(|(id, _)| id));
+        news.retain(|&slot| !is_closed(slot));
+        self.save_contests(disk);
+    }
+
     /// Must end each turn.
     pub fn save_contests(&mut self, disk: &mut dyn Storage) {
         for id in std::mem::take(&mut self.contests.unsaved) {
@@ -295,7 +304,8 @@ mod tests {
             Arc::new(App::from_sql("CREATE TABLE c (k INT PRIMARY KEY, n COUNTER);").unwrap());
         let cell = Cell { tally: app.find("c").unwrap(), lane: Lane::Up, key: 7.into() };
         let (layout, tuning) = (Layout::for_edges(9), Tuning::default());
-        let mut tree = Tree::open(&app, &layout, EdgeId(0), tuning, 0, disk).unwrap();
+        let mut tree =
+            Tree::open(super::super::Cells::new(app, 0), &layout, EdgeId(0), tuning, disk).unwrap();
         let slot = tree.cells.slot_of(cell).unwrap();
         (tree, slot)
     }

@@ -10,6 +10,7 @@
 
 mod ages;
 mod cells;
+mod closing;
 mod contests;
 mod entries;
 mod floor;
@@ -22,12 +23,13 @@ mod totals;
 mod vector;
 mod wire;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 pub(super) use cells::{Cells, Slot};
+pub(super) use closing::ClosedSlots;
 use contests::Contests;
 pub(super) use contests::Evidence;
-use driftwood_flow::{App, Combine};
+use driftwood_flow::Combine;
 pub(crate) use entries::Entries;
 use overlay::Overlay;
 pub(super) use overlay::Scope;
@@ -59,6 +61,7 @@ pub(super) struct Tree {
     pub own_hearings: u64,
     /// Of the root's totals.
     sum: u128,
+    closed_sum: u128,
     /// What has been reported and not yet merged, by place.
     waiting: Vec<(usize, Entries)>,
     /// The slots at which merging has raised a node, and not yet those above it.
@@ -73,14 +76,12 @@ pub(super) struct Tree {
 
 impl Tree {
     pub fn open(
-        app: &Arc<App>,
+        mut cells: Cells,
         layout: &Layout,
         me: EdgeId,
         tuning: Tuning,
-        seed: u64,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
-        let mut cells = Cells::new(app.clone(), seed);
         let mut tree = Self {
             shape: Shape::new(layout, tuning.fan_out),
             floor: floor::load(&mut cells, disk)?,
@@ -95,6 +96,7 @@ impl Tree {
             changes: 0,
             own_hearings: 0,
             sum: 0,
+            closed_sum: 0,
             waiting: Vec::new(),
             touched: SlotSet::default(),
             risen: SlotSet::default(),

@@ -88,7 +88,18 @@ impl Bound {
     }
 }
 
+fn key(cell: &Cell) -> Vec<u8> {
+    Space::Overlay.key(&[&stored::encode(cell)])
+}
+
 impl Overlay {
+    pub fn forget_closed(&mut self, cells: &Cells, disk: &mut dyn Storage) {
+        for (slot, _) in self.bounds.extract_if(.., |&slot, _| cells.is_closed(cells.cell(slot))) {
+            self.unreleased.remove(&slot);
+            disk.delete(&key(cells.cell(slot)));
+        }
+    }
+
     pub fn open(cells: &mut Cells, disk: &mut dyn Storage) -> Result<Self, OpenError> {
         let mut records = Vec::new();
         disk.scan(&Space::Overlay.key(&[]), &mut |_, record| records.push(stored::decode(record)));
@@ -96,6 +107,11 @@ impl Overlay {
         for record in records {
             let (cell, bounds): (Cell, Vec<(Scope, Bound)>) =
                 record.map_err(|_| OpenError::Damaged("overlay"))?;
+            // A restored disk may have been given a later date.
+            if cells.is_closed(&cell) {
+                disk.delete(&key(&cell));
+                continue;
+            }
             let slot = cells.slot_of(cell).filter(|_| bounds.iter().all(|it| it.1.is_sound()));
             let slot = slot.ok_or(OpenError::Damaged("overlay"))?;
             overlay.bounds.insert(slot, bounds);
@@ -213,7 +229,7 @@ impl Tree {
     /// Stores a cell's bounds, and has the replicas look at it again.
     fn save_bounds(&mut self, slot: Slot, disk: &mut dyn Storage) {
         let (cell, bounds) = (self.cells.cell(slot), self.overlay.bounds.entry(slot).or_default());
-        disk.put(&Space::Overlay.key(&[&stored::encode(cell)]), &stored::encode(&(cell, bounds)));
+        disk.put(&key(cell), &stored::encode(&(cell, bounds)));
         self.risen.insert(slot);
     }
 

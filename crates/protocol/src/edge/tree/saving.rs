@@ -75,6 +75,11 @@ impl Tree {
         if log_bytes <= least_bytes.max(GROWTH * checkpoint_bytes) {
             return self.append(heard, disk);
         }
+        self.empty_log(disk);
+    }
+
+    /// Stores the siblings that have risen, in place of the log.
+    pub(super) fn empty_log(&mut self, disk: &mut dyn Storage) {
         let is_due = |&place: &usize| self.nodes[place].is_unsaved && !self.nodes[place].is_own;
         let places = Vec::from_iter((0..self.nodes.len()).filter(is_due));
         self.checkpoint(places, disk);
@@ -195,7 +200,9 @@ mod tests {
         crate::migrate(6, &mut disk).unwrap();
         assert_eq!(disk.0.len(), 1);
         let (layout, tuning) = (Layout::for_edges(9), Tuning::default());
-        let tree = Tree::open(&app, &layout, EdgeId(0), tuning, 0, &mut disk).unwrap();
+        let tree =
+            Tree::open(super::super::Cells::new(app, 0), &layout, EdgeId(0), tuning, &mut disk)
+                .unwrap();
         assert_eq!(tree.total(&cell), 130);
     }
 }

@@ -1,6 +1,6 @@
 //! One node's vector of totals, with its digests and the times of its changes.
 
-use super::{Cells, Entries, Slot, Vector, vector::Counts};
+use super::{Cells, ClosedSlots, Entries, Slot, Vector, vector::Counts};
 use crate::cell::mix;
 
 #[derive(Default)]
@@ -102,6 +102,12 @@ impl Totals {
             *self.changed_at.entry(slot) = tick;
         }
         self.last_changed_at = tick;
+    }
+
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        self.values.forget(closed);
+        self.sums.forget(closed);
+        self.digests = None;
     }
 
     /// Notes when each total changes, after the tick that is `now`.

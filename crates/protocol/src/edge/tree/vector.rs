@@ -1,6 +1,6 @@
 //! Numbers and sets, by slot.
 
-use super::Slot;
+use super::{ClosedSlots, Slot};
 
 /// A number for each slot, zero until it is written.
 #[derive(Clone, Debug, Default)]
@@ -80,6 +80,11 @@ impl Counts {
 
     pub fn warm(&self, uses: usize) {
         self.low.warm(uses);
+    }
+
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        closed.clear(&mut self.low);
+        closed.clear(&mut self.high);
     }
 
     /// `count` may not be less than it was.

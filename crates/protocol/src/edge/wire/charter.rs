@@ -30,6 +30,7 @@ impl Wire for SentCharter {
             started: write(&charter.started),
             endorsements: write(&charter.endorsements),
             issuers: write(&charter.issuers),
+            date: charter.date.to_wire(),
             settings: write(&charter.settings),
             webhooks: match charter.webhooks.is_empty() {
                 true => bytes::Bytes::new(),
@@ -55,6 +56,7 @@ impl Wire for SentCharter {
             started: part(proto.started)?,
             endorsements: part(proto.endorsements)?,
             issuers: part(proto.issuers)?,
+            date: Wire::from_wire(proto.date)?,
             settings: part(proto.settings)?,
             webhooks: part(proto.webhooks)?,
         };

@@ -26,9 +26,9 @@ fields!(Resting => proto::Resting { run, enclosed });
 fields!(Hello => proto::Hello {
     needs_you, hears_you, counts_on_you, charter_digest, edits_digest, totals_digest, watches,
     roll_call: needed, progress: needed, is_caught_up, gathered_digest, silent, calm,
-    backlog_age_ms, is_backlogged,
+    backlog_age_ms, is_backlogged, date_votes,
 });
-fields!(Progress => proto::Progress { edits, totals: defaulted });
+fields!(Progress => proto::Progress { edits, totals: defaulted, date });
 fields!(CallStage => proto::CallStage { epoch, called, completed, depth, promotions });
 
 fields!(Ask => proto::Ask {

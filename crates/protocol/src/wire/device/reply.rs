@@ -71,6 +71,8 @@ impl SyncReply {
             epoch: self.epoch.0,
             run: self.run,
             freshness: freshness.into(),
+            agreed_date: self.agreed_date.to_wire(),
+            is_date_confirmed: self.is_date_confirmed,
             reflects_own_updates: !self.lacks_own_updates,
             relay: Some(self.relay.to_wire()),
             piece_bytes,
@@ -112,6 +114,8 @@ impl SyncReply {
                 ..Wire::from_wire(proto.relay.unwrap_or_default())?
             },
             suspended: proto.suspended.map(RelationId),
+            agreed_date: Wire::from_wire(proto.agreed_date)?,
+            is_date_confirmed: proto.is_date_confirmed,
             lacks_own_updates: !proto.reflects_own_updates,
             run: proto.run,
             version: Wire::from_wire(proto.version)?,

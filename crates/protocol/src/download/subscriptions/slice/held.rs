@@ -14,7 +14,12 @@ use super::{
     draft::Draft,
     member::{Member, Record},
 };
-use crate::{Storage, download::DownloadError, storage::Space, stored};
+use crate::{
+    Storage,
+    download::DownloadError,
+    storage::{Space, require},
+    stored,
+};
 
 const MEMBERS: &[u8] = &[17];
 const VALUES: &[u8] = &[18];
@@ -147,10 +152,25 @@ impl HeldSlice {
         *self = Self::new(self.relation);
     }
 
+    pub fn erase_bounds(
+        &self,
+        disk: &mut dyn Storage,
+        is_closed: impl Fn(&(RelationId, Key)) -> bool,
+    ) {
+        let bounds = require(self.read::<(_, Level)>(disk, BOUNDS).ok(), "view", disk);
+        for (place, _) in bounds.iter().flatten().filter(|(place, _)| is_closed(place)) {
+            disk.delete(&self.bound_key(place));
+        }
+    }
+
     fn save_bound(&self, disk: &mut dyn Storage, place: &(RelationId, Key), level: Level) {
+        disk.put(&self.bound_key(place), &stored::encode(&(place, level)));
+    }
+
+    fn bound_key(&self, place: &(RelationId, Key)) -> Vec<u8> {
         // A tally's key may be longer than a store's.
         let name = blake3::hash(&stored::encode(place));
-        disk.put(&self.key(BOUNDS, &name.as_bytes()[..16]), &stored::encode(&(place, level)));
+        self.key(BOUNDS, &name.as_bytes()[..16])
     }
 
     fn read<T: DeserializeOwned>(

@@ -40,7 +40,7 @@ use crate::{
     edge::{
         Io,
         spool::Refill,
-        tree::{Cells, Entries, Slot, Tree, Vector},
+        tree::{Cells, ClosedSlots, Entries, Slot, Tree, Vector},
     },
     ranges::Runs,
     storage::Space,
@@ -362,6 +362,18 @@ impl Book {
     /// Starts from the folded part of a book that this edge had given up, and still has on disk.
     pub fn inherit(&mut self, old: Self) {
         (self.folded_marks, self.folded_totals) = (old.folded_marks, old.folded_totals);
+    }
+
+    /// Drops all that it has counted of days that have closed.
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        closed.clear(self.folded_totals.settle());
+        closed.clear(self.applied_totals.settle());
+        closed.clear(&mut self.folded_doubts);
+        closed.clear(&mut self.lost_totals);
+        self.recent = RecentSlices::default();
+        self.withheld.forget(closed);
+        self.orphans.forget(closed);
+        self.held_back.forget(closed);
     }
 
     pub fn generation(&self) -> u64 {

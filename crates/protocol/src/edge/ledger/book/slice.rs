@@ -93,11 +93,7 @@ impl Slice {
         let Some(slots) = cells.slots(updates.cells()) else {
             return Self { spans, whole, ..Self::default() };
         };
-        let mut first = 0;
-        let combines = Vec::from_iter(updates.cells().groups().iter().map(|group| {
-            first += group.len();
-            (group.len(), cells.combine(slots[first - group.len()]))
-        }));
+        let combines = cells.combines(updates.cells(), &slots);
         let exported = match cells.has_exports() {
             true => updates.count_of(&ranges, |tally| cells.is_exported(tally)),
             false => 0,

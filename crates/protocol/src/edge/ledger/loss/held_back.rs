@@ -20,7 +20,7 @@ use crate::{
     edge::{
         Io,
         ledger::{Ledgers, book::Book, book::slice::Slice},
-        tree::{Cells, Entries, Node, Slot, Tree},
+        tree::{Cells, ClosedSlots, Entries, Node, Slot, Tree},
     },
     storage::Space,
     stored,
@@ -65,6 +65,11 @@ fn key(ledger: LedgerId, writer: &[u8]) -> Vec<u8> {
 }
 
 impl HeldBack {
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        let under = self.holds.values_mut().flat_map(|hold| hold.under.values_mut());
+        under.for_each(|lasts| lasts.retain(|it| !closed.contains(it.slot)));
+    }
+
     /// Where the updates begin that may not yet be called safe, if the writer has any.
     pub fn above(&self, writer: WriterId) -> Option<u64> {
         self.holds.get(&writer).map(|hold| hold.after)

@@ -34,7 +34,7 @@ use crate::{
         ledger::{Ledgers, book::Book},
         message::{Message, Topic},
         roll_call::RollCall,
-        tree::{Cells, Entries, Node, Slot, SlotSet, Tree, Vector},
+        tree::{Cells, ClosedSlots, Entries, Node, Slot, SlotSet, Tree, Vector},
     },
     storage::Space,
     stored,
@@ -227,6 +227,15 @@ struct Counts {
 }
 
 impl OrphanedTotals {
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        self.is_unsaved |= !self.all.is_empty();
+        self.all.retain(|&(slot, _), _| !closed.contains(slot));
+        self.passed.retain(|&(slot, _), _| !closed.contains(slot));
+        self.unheard.retain(|&(slot, _), _| !closed.contains(slot));
+        // The next review lets go of the updates that those held back.
+        (self.measured_at, self.unmeasured) = Default::default();
+    }
+
     /// The book has counted its pending log again, and may have come to less.
     pub fn note_recounted(&mut self) {
         self.measured_at = None;

@@ -82,6 +82,10 @@ impl Seal {
         Self { encoded: encoded.clone(), published, summary, base }
     }
 
+    pub fn decoded_again(&self, cells: &mut Cells) -> Self {
+        Self::decode(&self.encoded, cells)
+    }
+
     /// The totals that the book's own are added to: those of an old summary.
     pub fn beside_book(&self) -> impl Iterator<Item = (Slot, u64)> {
         self.base.iter().filter(|it| it.1 > 0 && self.summary.digest().is_none())

@@ -29,7 +29,7 @@ use crate::{
         },
         links::{Clearance, Links, Written},
         message::Message,
-        tree::{Node, Slot, Tree, Vector},
+        tree::{ClosedSlots, Node, Slot, Tree, Vector},
         tuning::DETOUR_MS,
     },
     storage::Space,
@@ -87,6 +87,10 @@ fn is_answering(mate: EdgeId, io: &Io) -> bool {
 }
 
 impl Barrier {
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        self.sums.by_ledger.values_mut().for_each(|sums| closed.clear(sums));
+    }
+
     /// The ledgers that have exposed batches.
     fn ledgers(&self) -> impl Iterator<Item = LedgerId> {
         let from = |ledger| Some(self.places.range(BatchId::first_of(ledger)..).next()?.0.ledger);

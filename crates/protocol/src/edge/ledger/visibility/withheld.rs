@@ -22,7 +22,7 @@ use crate::{
             loss::past::Past,
             loss::sealing::Seal,
         },
-        tree::{Cells, Slot, SlotSet, Tree, Vector},
+        tree::{Cells, ClosedSlots, Slot, SlotSet, Tree, Vector},
     },
     ranges::Runs,
     storage::Space,
@@ -63,6 +63,11 @@ pub(in crate::edge::ledger) enum Urgency {
 }
 
 impl Withheld {
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        debug_assert!(self.unshown.is_empty(), "its slices would keep the slots");
+        closed.clear(&mut self.shown_totals);
+    }
+
     pub fn is_full(&self) -> bool {
         self.unshown_cells >= UNSHOWN_CELLS_MAX
     }

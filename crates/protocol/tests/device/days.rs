@@ -1,0 +1,152 @@
+//! Closing days: whose clocks decide, and what becomes of a closed day's keys.
+
+use std::sync::{Arc, LazyLock};
+
+use driftwood_flow::{App, Date, Key, RelationId, TallyOp, Value};
+use driftwood_protocol::{MemoryStorage, Tuning};
+
+use crate::{cluster::Cluster, phone::Phone};
+
+static APP: LazyLock<Arc<App>> = LazyLock::new(|| {
+    let sql = "
+        CREATE TABLE spend (day DATE, who TEXT, count COUNTER, PRIMARY KEY (day, who))
+          PARTITION BY (day) WITH (export = 'never');
+        CREATE SET visits (day DATE, who TEXT) PARTITION BY (day) WITH (export = 'never');
+        CREATE GROW ONLY SET asked (day DATE);
+        CREATE VIEW report AS SELECT a.day, s.count FROM asked a
+          LEFT JOIN spend s ON s.day = a.day AND s.who = 'ann';
+        GRANT ALL ON spend, visits, asked, report TO phone;";
+    Arc::new(App::from_sql(sql).unwrap())
+});
+
+fn id(name: &str) -> RelationId {
+    APP.find(name).unwrap()
+}
+
+fn date(day: i64) -> Date {
+    Date::from_days(20_000 + day).unwrap()
+}
+
+fn key(day: i64, who: &str) -> Key {
+    Key::new([date(day).into(), who.into()])
+}
+
+fn cluster(size: u16) -> Cluster {
+    let mut cluster = Cluster::running(APP.clone(), size, Tuning::default());
+    set_clocks(&mut cluster, 0..size, 0);
+    cluster
+}
+
+fn set_clocks(cluster: &mut Cluster, seats: impl IntoIterator<Item = u16>, day: i64) {
+    seats.into_iter().for_each(|seat| cluster.edge_mut(seat).set_date(date(day)));
+    cluster.run(30_000);
+}
+
+fn agreed(cluster: &Cluster) -> Vec<i64> {
+    let day = |seat| cluster.edge(seat).charter().date.unwrap().days() - date(0).days();
+    (0..cluster.size()).map(day).collect()
+}
+
+fn phone() -> Phone {
+    let mut phone = Phone::built_with(APP.clone(), "ann", "phone");
+    ["spend", "report"]
+        .iter()
+        .for_each(|it| phone.device.subscribe(&mut phone.disk, id(it)).unwrap());
+    phone
+}
+
+fn write(phone: &mut Phone, tally: &str, key: Key, op: TallyOp) {
+    phone.device.write(&mut phone.disk, [(id(tally), key, op)]).unwrap();
+}
+
+fn mentions(disk: &MemoryStorage, text: &str) -> bool {
+    let mut parts = disk.0.iter().flat_map(|(key, value)| [key, value]);
+    parts.any(|bytes| bytes.windows(text.len()).any(|it| it == text.as_bytes()))
+}
+
+#[test]
+fn only_a_majority_of_all_the_clocks_at_one_time_closes_a_day() {
+    // Half of these are a majority of each other's neighbours, and of their side of a split.
+    let mut cluster = cluster(30);
+    cluster.never_replace();
+    set_clocks(&mut cluster, 0..15, 400);
+    cluster.apart = (0..16).collect();
+    cluster.run(30_000);
+    cluster.apart.clear();
+    set_clocks(&mut cluster, 0..15, 0);
+    set_clocks(&mut cluster, 15..30, 400);
+    assert_eq!(agreed(&cluster), [0; 30]);
+
+    set_clocks(&mut cluster, [0], 1);
+    assert_eq!(agreed(&cluster), [1; 30]);
+}
+
+#[test]
+fn both_sides_of_a_split_count_the_new_day_and_the_minority_closes_when_it_heals() {
+    let (mut cluster, mut phone) = (cluster(3), phone());
+    cluster.cut_off.insert(0);
+    set_clocks(&mut cluster, 0..3, 2);
+    [0, 2, 9]
+        .into_iter()
+        .for_each(|day| write(&mut phone, "spend", key(day, "ann"), TallyOp::Add(5)));
+    phone.sync(&mut cluster, 0);
+    let counts = |cluster: &Cluster, seat| {
+        [0, 2, 9].map(|day| cluster.edge(seat).replica().level(id("spend"), &key(day, "ann")).up)
+    };
+    assert_eq!((agreed(&cluster), counts(&cluster, 0)), (vec![0, 2, 2], [5, 5, 5]));
+
+    cluster.cut_off.clear();
+    cluster.run(10_000);
+    assert_eq!([0, 1, 2].map(|seat| counts(&cluster, seat)), [[0, 5, 5]; 3]);
+    assert!(phone.sync(&mut cluster, 0).safe);
+}
+
+#[test]
+fn a_closed_day_is_null_is_on_no_disk_and_resets_no_phone() {
+    let (mut cluster, mut phone) = (cluster(3), phone());
+    for day in [0, 1] {
+        write(&mut phone, "asked", Key::new([date(day).into()]), TallyOp::Insert);
+        write(&mut phone, "spend", key(day, "ann"), TallyOp::Add(5));
+    }
+    write(&mut phone, "visits", key(0, "a private matter"), TallyOp::Insert);
+    // A page of the outbox goes only once it is full.
+    (0..64).for_each(|_| write(&mut phone, "spend", key(1, "ben"), TallyOp::Add(1)));
+    phone.drain(&mut cluster, 0);
+    assert!(mentions(cluster.disk(1), "private") && mentions(&phone.disk, "private"));
+
+    set_clocks(&mut cluster, 0..3, 2);
+    cluster.restart(1);
+    cluster.wipe_with(2, APP.clone());
+    cluster.run(30_000);
+    assert_eq!(agreed(&cluster), [2; 3]);
+    assert!((0..3).all(|seat| !mentions(cluster.disk(seat), "private")));
+    // The lost disk makes it check all its levels.
+    assert!(phone.sync(&mut cluster, 2).current && phone.device.resets() == 0);
+    assert!(!mentions(&phone.disk, "private"));
+
+    write(&mut phone, "spend", key(0, "ann"), TallyOp::Add(1));
+    write(&mut phone, "spend", key(1, "ann"), TallyOp::Add(1));
+    phone.drain(&mut cluster, 1);
+    phone.update(APP.clone());
+    let edges = [0, 1, 2].map(|seat| cluster.edge(seat).replica().read(id("report")));
+    for rows in edges.into_iter().chain(phone.device.holder().read(id("report"))) {
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row[1].clone())), [Value::Null, 6.into()]);
+    }
+}
+
+#[test]
+fn a_sync_corrects_a_phones_date_unless_the_edges_own_clock_is_wrong() {
+    let (mut cluster, mut phone) = (cluster(3), phone());
+    set_clocks(&mut cluster, [0], 30);
+    let mut date_after = |clock, seat: Option<u16>| {
+        phone.device.set_time(&mut phone.disk, date(clock).days() * 86_400);
+        seat.into_iter().for_each(|seat| _ = phone.sync(&mut cluster, seat));
+        phone.device.holder().calendar().today.unwrap()
+    };
+    assert_eq!(date_after(-400, Some(0)), date(0));
+    assert_eq!(date_after(400, Some(0)), date(400));
+    assert_eq!(date_after(400, Some(1)), date(0));
+    assert_eq!(date_after(401, None), date(1));
+    // Its owner has put the clock right.
+    assert_eq!(date_after(2, None), date(2));
+}
