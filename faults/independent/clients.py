@@ -118,6 +118,15 @@ class Load:
                 self.write(self._any_edge(random), old, wait, stamp)
             time.sleep(random.uniform(0, 0.4))
 
+    def hammer(self, edge):
+        """Keeps an edge busy enough to commit through its redo log. Only one campaign is counted."""
+        while self.running:
+            mark, digit = divmod(next(self._marks), DIGITS)
+            self._sent[CAMPAIGNS[-1]] += 1
+            amounts = [[CAMPAIGNS[-1], 1], [FIRST_MARK + mark, 4**digit]]
+            self.write(edge, self.world.update("add", amounts=amounts), "saved")
+            time.sleep(0.05)
+
     def watch(self, edge):
         while self.running:
             time.sleep(0.6 if self.read(edge)["ok"] else 0.05)

@@ -229,6 +229,7 @@ def record(args, seed):
             work += [(load.roam, Random(random.random()), phone) for phone in world.phones]
             work += [(load.watch, edge) for edge in world.edges]
             work += [(load.listen, Random(seed))]
+            work += [(load.hammer, edge) for edge in world.edges if args.busy]
             threads = [threading.Thread(target=w[0], args=w[1:], daemon=True) for w in work]
             load.running = True
             for thread in threads:

@@ -1,0 +1,1 @@
+"""Histories of slices, changing claims and write policies. See ../README.md."""
