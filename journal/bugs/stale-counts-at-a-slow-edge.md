@@ -31,6 +31,8 @@ Beyond a slow edge no place is better, and nobody can tell it from one that is c
 **The first design stopped all syncs for 25 s.** By our reading, the starved edge was behind with its mates' *answers*, and so told healthy edges that they lacked its batches. The second forgot a backlog whenever one hello showed no more, and missed the five seconds in a script.
 The third is the one that shipped. These runs did not bring back the backlog of 85 s, which the two scripts in `scripts/backlogs.rs` stand for.
 
+An independent check then found a healthy edge refusing reads under a one-way cut: it heard offers of edits, and its requests were lost. A peer now counts only while it acknowledges what it is sent.
+
 ## A failure that was none
 
 `a_machine_that_crashes_resumes…` once failed with "an edge did not end with the same tables as the others". The test plants that finding itself. What had failed was its demand for over ten counted batches in doubt:

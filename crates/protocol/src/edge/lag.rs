@@ -48,6 +48,8 @@ pub(super) struct Lag {
     silent_rounds: u32,
     announced: BTreeMap<EdgeId, Announced>,
     backlogs: BTreeMap<EdgeId, Backlog>,
+    /// The peers that do not hear this edge. It cannot fetch what they offer, and is as good as cut off from them.
+    deaf: Vec<EdgeId>,
 }
 
 /// Batches that one mate has, and says that this keeper lacks.
@@ -88,6 +90,7 @@ impl Lag {
             silent_rounds,
             announced,
             backlogs: BTreeMap::new(),
+            deaf: Vec::new(),
         }
     }
 
@@ -172,7 +175,10 @@ impl Lag {
 
     /// Since when it has been running late, or has lacked writes that a peer still offers.
     pub fn late_since(&self, now: Millis) -> Option<Millis> {
-        self.lacked(now).chain((now < self.behind_until).then_some(self.late_since)).min()
+        self.offered(now)
+            .chain(self.lacked(now))
+            .chain((now < self.behind_until).then_some(self.late_since))
+            .min()
     }
 
     /// Whether a peer that still speaks has had, for longer than a read may lag, a write that this edge lacks.
@@ -180,15 +186,16 @@ impl Lag {
         self.lacked(now).any(|since| since + BACKLOG_AGE_MAX_MS <= now)
     }
 
-    /// Since when it has lacked the edits, and the batches, of each peer that still speaks.
+    /// Since when it has lacked the edits, and the batches, of each peer that it is still linked to.
     fn lacked(&self, now: Millis) -> impl Iterator<Item = Millis> {
-        let backlogs = self.backlogs.values().filter(move |it| self.still_speaks(it.heard_at, now));
-        self.offered(now).chain(backlogs.filter(|it| it.is_proved).map(|it| it.since))
-    }
-
-    /// An edge that is running late may only not have read the peer's messages yet.
-    fn still_speaks(&self, heard_at: Millis, now: Millis) -> bool {
-        now < heard_at + HEARD_MS || now < self.behind_until
+        let edits = self.announced.iter().map(|(peer, it)| (peer, it.heard_at, it.first.1));
+        let proved = self.backlogs.iter().filter(|(_, it)| it.is_proved);
+        let batches = proved.map(|(mate, it)| (mate, it.heard_at, it.since));
+        edits.chain(batches).filter_map(move |(peer, heard_at, since)| {
+            let is_linked = now < heard_at + HEARD_MS && !self.deaf.contains(peer);
+            // An edge that is running late may only not have read the peer's messages yet.
+            (is_linked || now < self.behind_until).then_some(since)
+        })
     }
 
     /// When each peer that still speaks announced the oldest edits that this edge lacks.
@@ -212,6 +219,10 @@ impl Lag {
             links.is_alive(peer, now)
         });
         self.backlogs.retain(|&mate, _| links.is_heard(mate, now));
+        self.deaf.clear();
+        if !self.announced.is_empty() || !self.backlogs.is_empty() {
+            self.deaf.extend(links.deaf(now));
+        }
     }
 
     pub fn is_behind(&self, now: Millis) -> bool {

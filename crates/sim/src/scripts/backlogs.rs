@@ -213,3 +213,15 @@ fn a_keeper_that_falls_behind_in_calm_weather_refuses_reads_within_five_seconds(
     assert!(world.core(C).lacks_old_writes(world.now));
     Ok(())
 }
+
+#[test]
+fn an_edge_that_hears_offers_but_is_not_heard_refuses_no_read() -> Result<()> {
+    let mut world = settled(3)?;
+    world.network.cut(&[(C, A), (C, B)]);
+    world.save(A, super::slow::campaigns(0..1))?;
+    for _ in 0..100 {
+        world.storm_for(100)?;
+        assert!(!world.core(C).lacks_old_writes(world.now));
+    }
+    Ok(())
+}

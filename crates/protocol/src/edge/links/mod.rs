@@ -255,6 +255,12 @@ impl Links {
         self.peers.get(&edge).is_some_and(|peer| now < peer.fresh_until)
     }
 
+    /// The peers that have acknowledged nothing for three rounds. Their hellos take longer to say so.
+    pub fn deaf(&self, now: Millis) -> impl Iterator<Item = EdgeId> + '_ {
+        let is_deaf = move |peer: &Peer| peer.window.acknowledged_at() + 3 * ROUND_MS <= now;
+        self.peers.iter().filter(move |(_, peer)| is_deaf(peer)).map(|(&edge, _)| edge)
+    }
+
     pub fn alive(&self, now: Millis) -> impl Iterator<Item = EdgeId> + '_ {
         self.peers.iter().filter(move |(_, peer)| now < peer.alive_until).map(|(&edge, _)| edge)
     }

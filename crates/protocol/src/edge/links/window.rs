@@ -87,6 +87,11 @@ impl Window {
         measured.clamp(PIECES_MIN * piece_bytes, PIECES_MAX * piece_bytes)
     }
 
+    /// When the peer last showed that it had received something new.
+    pub fn acknowledged_at(&self) -> Millis {
+        self.acknowledged_at
+    }
+
     /// Whether a full window has drawn no acknowledgement for a while.
     pub fn is_stalled(&self, now: Millis) -> bool {
         self.acknowledged_at.max(self.roomy_at) + SILENCE_MS <= now
