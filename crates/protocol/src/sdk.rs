@@ -30,6 +30,7 @@ pub(crate) fn features() -> Features {
         Feature::UpdatesV1,
         Feature::PiecesV1,
         Feature::PacksV1,
+        Feature::PacksV2,
         Feature::RelayV1,
         Feature::ChunksV1,
         Feature::SlicesV1,

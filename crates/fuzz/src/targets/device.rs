@@ -1,7 +1,10 @@
 //! Into a device's core: from an edge, and from its disk.
 
 use bytes::Bytes;
-use driftwood_protocol::{MemoryStorage, Remnant, Sdk, SyncReply, download::PackSizes};
+use driftwood_protocol::{
+    MemoryStorage, Remnant, Sdk, SyncReply,
+    download::{Fetch, PackSizes, expand_part},
+};
 
 use super::{Samples, named};
 use crate::{
@@ -45,10 +48,7 @@ pub(super) fn play_back(
 
 pub fn packs() -> Samples {
     let sample = |which: u8, disk: &MemoryStorage| {
-        let mut cluster = Cluster::new(EDGES);
-        cluster.tuning.packs = PackSizes { part_bytes: 100, least_bytes: 0, checkpoint_edits: 1 };
-        (0..).zip(&STORY.disks).for_each(|(seat, it)| cluster.start(seat, it.clone()).unwrap());
-        cluster.run(5000);
+        let mut cluster = cluster_with_packs(100);
         let (mut answers, mut parts) = (Vec::new(), 0);
         // The second phone is sent the first one's packs, and what has changed since as their tails.
         for number in [3, 4] {
@@ -70,6 +70,32 @@ pub fn packs() -> Samples {
         [vec![which], frames::join(answers)].concat()
     };
     named([("install", sample(0, &STORY.install.disk)), ("return", sample(1, &STORY.return_.disk))])
+}
+
+fn cluster_with_packs(part_bytes: usize) -> Cluster {
+    let mut cluster = Cluster::new(EDGES);
+    cluster.tuning.packs = PackSizes { part_bytes, least_bytes: 0, checkpoint_edits: 1 };
+    (0..).zip(&STORY.disks).for_each(|(seat, it)| cluster.start(seat, it.clone()).unwrap());
+    cluster.run(5000);
+    cluster
+}
+
+/// A part of a pack, once decrypted. In [`pack`], its hash keeps a changed one from being read.
+pub fn part(input: &[u8]) -> Option<()> {
+    expand_part(input, &mut Vec::new()).ok()
+}
+
+pub fn parts() -> Samples {
+    let (mut cluster, mut parts) = (cluster_with_packs(1 << 20), Vec::new());
+    Phone::open(STORY.install.disk.clone()).unwrap().sync_with_packs(|need| match need {
+        Need::Reply(request) => cluster.answer(0, *request).inspect(|reply| {
+            let pieces = SyncReply::decode(reply).unwrap().pieces;
+            let fetches = pieces.iter().filter_map(|piece| Fetch::parse(piece).unwrap());
+            parts.extend(fetches.map(|fetch| fetch.decrypt(&cluster.packs[&fetch.id()]).unwrap()));
+        }),
+        Need::Part(id, range) => Some(cluster.packs[&id].slice(range)),
+    });
+    named([("in-columns", parts.into_iter().max_by_key(Vec::len).expect("there is a pack"))])
 }
 
 pub fn replies() -> Samples {

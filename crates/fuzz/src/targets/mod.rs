@@ -26,7 +26,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 27] = [
+pub static TARGETS: [Target; 28] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
@@ -38,6 +38,7 @@ pub static TARGETS: [Target; 27] = [
     Target { name: "spool-disk", run: export::disk, samples: export::disks },
     Target { name: "sync-reply", run: device::reply, samples: device::replies },
     Target { name: "pack", run: device::pack, samples: device::packs },
+    Target { name: "pack-part", run: device::part, samples: device::parts },
     Target { name: "resumed-reply", run: device::resumed, samples: device::resumed_replies },
     Target { name: "device-disk", run: device::disk, samples: device::disks },
     Target { name: "slice-request", run: slices::request, samples: slices::requests },

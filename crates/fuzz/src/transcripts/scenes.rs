@@ -2,7 +2,7 @@
 //! scene is frozen it never changes. Add another instead.
 
 use driftwood_flow::{Edit, Value};
-use driftwood_protocol::{Coverage, MemoryStorage, RelayKeys, Verdict};
+use driftwood_protocol::{Coverage, MemoryStorage, RelayKeys, Verdict, download::Fetch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Exchange;
@@ -37,7 +37,7 @@ pub struct Link {
 const PLAIN: Link = Link { seat: 0, takes_packs: false, reply_bytes_max: usize::MAX };
 const PACKS: Link = Link { takes_packs: true, ..PLAIN };
 
-pub const SCENES: [Scene; 10] = [
+pub const SCENES: [Scene; 11] = [
     Scene {
         name: "install-and-return",
         steps: &install_and_return(PLAIN),
@@ -47,6 +47,16 @@ pub const SCENES: [Scene; 10] = [
         name: "install-and-return-with-packs",
         steps: &install_and_return(PACKS),
         reaches: |it| it.parts.len() > 1,
+    },
+    Scene {
+        name: "packs-in-columns",
+        steps: &[
+            Step::Edges(enlarge_a_cover),
+            Step::Edges(edit),
+            Step::Borrow(1),
+            Step::Sync(PACKS),
+        ],
+        reaches: has_part_in_columns,
     },
     Scene {
         name: "cut-and-resumed",
@@ -119,6 +129,11 @@ pub const SCENES: [Scene; 10] = [
         reaches: |it| is_for_a_slice(it) && is_answered_though_lacking(it),
     },
 ];
+
+fn has_part_in_columns(exchange: &Exchange) -> bool {
+    let fetch = exchange.reply().pieces.iter().find_map(|piece| Fetch::parse(piece).unwrap());
+    fetch.is_some_and(|fetch| fetch.decrypt(&exchange.parts[0]).unwrap()[0] == 0)
+}
 
 fn is_for_a_slice(exchange: &Exchange) -> bool {
     exchange.request().downloads.iter().any(|download| download.slice.is_some())

@@ -16,12 +16,12 @@ use chacha20::{
 };
 use driftwood_flow::RelationId;
 use driftwood_lattice::DotSet;
-use driftwood_wire::Limits;
+use driftwood_wire::{Features, Limits, device::Feature};
 use serde::{Deserialize, Serialize};
 
 use super::{
     DownloadError, Request,
-    format::{Codebook, Header, Seen, Writer},
+    format::{Codebook, Header, Seen, Writer, expand_part},
     request::{Position, Resume},
 };
 use crate::wire::{self, Wire, WireError};
@@ -33,6 +33,23 @@ pub const PACKS_KEPT_BYTES: u64 = 192 << 20;
 /// The name of a pack. It follows from the content, and cannot be guessed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PackId(pub [u8; 16]);
+
+/// How the parts of a pack are encoded. Each part says so itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PackEncoding {
+    /// As any other piece: `FEATURE_PACKS_V1`.
+    Pieces,
+    /// With their numbers in columns, deflated: `FEATURE_PACKS_V2`.
+    Columns,
+}
+
+impl PackEncoding {
+    /// The smallest that a device with `features` reads.
+    pub(crate) fn best_for(features: Features) -> Option<Self> {
+        let all = [(Feature::PacksV2, Self::Columns), (Feature::PacksV1, Self::Pieces)];
+        all.into_iter().find_map(|(feature, encoding)| features.has(feature).then_some(encoding))
+    }
+}
 
 /// When an edge makes packs, and how it cuts them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,15 +143,20 @@ impl Fetch {
 
     /// Checks and decrypts the next part. Gives a piece that answers the download state's request.
     pub fn open(&mut self, part: &[u8]) -> Result<Bytes, DownloadError> {
+        let (part, mut piece) = (self.decrypt(part)?, self.header());
+        expand_part(&part, &mut piece)?;
+        self.advance();
+        Ok(piece.into())
+    }
+
+    /// Checks and decrypts the next part, but neither reads it nor moves past it.
+    pub fn decrypt(&self, part: &[u8]) -> Result<Vec<u8>, DownloadError> {
         if self.part_hash() != Some(hash(part)) {
             return Err(DownloadError::WrongPart);
         }
-        let offset = self.manifest.offset;
-        let mut piece = self.next_header();
-        let start = piece.len();
-        piece.extend_from_slice(part);
-        apply_keystream(&self.manifest.key, offset, &mut piece[start..]);
-        Ok(piece.into())
+        let mut plain = part.to_vec();
+        apply_keystream(&self.manifest.key, self.manifest.offset, &mut plain);
+        Ok(plain)
     }
 
     /// The next part's piece without its records, for a caller that has those already.
@@ -143,7 +165,9 @@ impl Fetch {
     /// If all parts have been opened.
     pub fn skip(&mut self) -> Bytes {
         let body = Writer::default().finish_without_header(&Codebook::default());
-        [self.next_header(), body].concat().into()
+        let piece = [self.header(), body].concat();
+        self.advance();
+        piece.into()
     }
 
     /// After the last part: a piece that answers `request`, which is the download state's. `None`
@@ -159,11 +183,15 @@ impl Fetch {
         &self.tail
     }
 
-    /// Moves past the next part, and gives the header that an edge would have put before it.
-    fn next_header(&mut self) -> Vec<u8> {
-        let Manifest { also, position, bounds, offset, parts, .. } = &mut self.manifest;
-        let part = parts.pop_front().expect("a part is left");
-        *offset += u64::from(part.bytes);
+    fn advance(&mut self) {
+        let part = self.manifest.parts.pop_front().expect("a part is left");
+        self.manifest.offset += u64::from(part.bytes);
+    }
+
+    /// The header that an edge would have put before the next part.
+    fn header(&self) -> Vec<u8> {
+        let Manifest { also, position, bounds, parts, .. } = &self.manifest;
+        let part = parts.front().expect("a part is left");
         let header = Header {
             position: Some(*position),
             bounds: Some(*bounds),

@@ -7,9 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use driftwood_protocol::download::{
-    Bundle, DownloadError, Fetch, Field, Item, Part, Piece, Request,
-};
+use driftwood_protocol::download::{Bundle, Fetch, Field, Item, Part, Piece, Request};
 
 use super::{
     bits::{Bits, SparseBits, digest},
@@ -63,15 +61,13 @@ pub(super) fn open_part(
     if let Some(opened) = memo.get(name).filter(|opened| !is_last && *opened.encrypted == *part) {
         return Ok(Some((fetch.skip(), opened)));
     }
-    let piece = match fetch.open(part) {
-        Err(DownloadError::WrongPart) => return Ok(None),
-        piece => piece?,
-    };
-    // So the last part is remembered by what it decrypts to, which follows the piece's header.
-    let name = if is_last { digest((name, &piece[piece.len() - part.len()..])) } else { name };
+    let Ok(plain) = fetch.decrypt(part) else { return Ok(None) };
+    // So the last part is remembered by what it decrypts to.
+    let name = if is_last { digest((name, &plain)) } else { name };
     if is_last && let Some(opened) = memo.get(name) {
-        return Ok(Some((piece, opened)));
+        return Ok(Some((fetch.skip(), opened)));
     }
+    let piece = fetch.open(part)?;
     let mut said = Received::default();
     Reader::new(run, sabotage).merge(&Piece::decode(request, &piece)?, &mut said)?;
     let encrypted = if is_last { Box::default() } else { part.into() };

@@ -9,7 +9,8 @@
 //! ```
 //!
 //! A record does not depend on its neighbours, so an edge encodes it once and sends it in any number
-//! of pieces. Records that many devices get together may be packed as a `block`.
+//! of pieces. Records that many devices get together may be packed as a `block`, and the parts of a pack
+//! may travel as `columns`.
 //!
 //! Among the records of a large piece are *stops*, each with the step of the round at which it could
 //! have ended. A device whose link drops keeps what came before the last: see [`Piece::shorten`].
@@ -17,6 +18,7 @@
 mod block;
 mod bundle;
 mod codebook;
+mod columns;
 mod piece;
 mod record;
 mod removed_dots;
@@ -26,6 +28,8 @@ mod writer;
 pub use bundle::{Bundle, Part};
 use codebook::Numbers;
 pub(super) use codebook::{Codebook, EncodedRecord, string};
+pub(super) use columns::Compressor;
+pub use columns::expand as expand_part;
 pub use piece::Piece;
 pub(super) use piece::{Header, Seen};
 pub use record::{Field, Item};

@@ -9,6 +9,7 @@ mod feed;
 mod frontier;
 mod ordered_log;
 mod packs;
+mod parts;
 mod past_frontiers;
 mod removed_dots;
 mod selection;
@@ -28,7 +29,7 @@ use self::{
     packs::{Packer, Packs, Source},
     slices::SliceFeed,
 };
-use super::{PackId, PackSizes, Request, format::Seen, request::Told};
+use super::{PackEncoding, PackId, PackSizes, Request, format::Seen, request::Told};
 use crate::Storage;
 
 /// Answers devices' requests. Feed it only edits that are safe: a device is no copy of one.
@@ -262,7 +263,7 @@ impl Publisher {
     }
 
     /// The same, but a large download is answered with the manifest of a pack, and a tail.
-    pub fn answer_with_pack(&mut self, request: &Request) -> Vec<Bytes> {
+    pub fn answer_with_pack(&mut self, request: &Request, encoding: PackEncoding) -> Vec<Bytes> {
         if self.edited {
             self.step();
         }
@@ -271,7 +272,8 @@ impl Publisher {
         }
         let (feed, packs) = (&self.feeds[&request.relation], self.packs.get_mut(&request.relation));
         let source = Source { feed, run: self.run, replica: &self.replica };
-        let packed = packs.expect("it is published").answer(request, source, &mut self.packer);
+        let packed =
+            packs.expect("it is published").answer(request, encoding, source, &mut self.packer);
         packed.unwrap_or_else(|| self.answer(request))
     }
 

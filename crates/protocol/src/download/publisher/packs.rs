@@ -10,7 +10,7 @@
 //! Cost: an answer copies a manifest. Making a pack takes a pass over the relation, and the core
 //! spends only so many bytes a second on that, whatever devices ask.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftwood_flow::Replica;
@@ -22,12 +22,12 @@ use super::{
     checkpoints::Checkpoints,
     feed::Feed,
     frontier::Frontier,
+    parts,
     selection::{STEPS, SelectedRecord, sorted_by_group},
     tail::Tail,
 };
 use crate::download::{
-    PACKS_KEPT_BYTES, PackId, PackSizes, Request,
-    format::Writer,
+    PACKS_KEPT_BYTES, PackEncoding, PackId, PackSizes, Request,
     pack::{self, Manifest, PartName},
     request::{Position, Resume},
 };
@@ -62,10 +62,10 @@ pub(super) struct Packer {
 /// The packs of one relation.
 pub(super) struct Packs {
     pub checkpoints: Checkpoints,
-    /// By the time of their checkpoints.
-    packs: BTreeMap<u64, Pack>,
+    /// By their encoding, and the time of their checkpoints.
+    packs: BTreeMap<(PackEncoding, u64), Pack>,
     /// For checkpoints whose pack would have the wrong size: the time at which to look again.
-    unsuitable: BTreeMap<u64, u64>,
+    unsuitable: BTreeMap<(PackEncoding, u64), u64>,
 }
 
 struct Pack {
@@ -125,6 +125,7 @@ impl Packs {
     pub fn answer(
         &mut self,
         request: &Request,
+        kind: PackEncoding,
         source: Source,
         packer: &mut Packer,
     ) -> Option<Vec<Bytes>> {
@@ -141,7 +142,7 @@ impl Packs {
         }
         let base = self.checkpoints.base_of(known).time;
         let earliest = |share: u64| time.saturating_sub(gap.max((now - time) / share));
-        let is_unsuitable = self.unsuitable.get(&base).is_some_and(|&until| now < until);
+        let is_unsuitable = self.unsuitable.get(&(kind, base)).is_some_and(|&until| now < until);
         if base < earliest(AGE_PER_WASTE) || is_unsuitable {
             return None;
         }
@@ -154,9 +155,9 @@ impl Packs {
                 && also.covers(known)
                 && known.covers(&pack.base)
         };
-        let mut near = self.packs.range_mut(earliest(AGE_PER_STOPGAP)..=base).rev();
+        let mut near = self.packs.range_mut((kind, earliest(AGE_PER_STOPGAP))..=(kind, base)).rev();
         let (mut chosen, mut is_best, mut is_affordable) = (None, false, true);
-        if let Some((&time, pack)) = near.find(|(_, pack)| is_usable(pack)) {
+        if let Some((&(_, time), pack)) = near.find(|(_, pack)| is_usable(pack)) {
             let tail_bytes = length(pack.tail.piece(source));
             let fresh_bytes = (pack.bytes / PACK_PER_TAIL).max(packer.sizes.part_bytes / 4);
             is_best = time == base && tail_bytes <= fresh_bytes;
@@ -165,7 +166,7 @@ impl Packs {
                 is_affordable = packer.can_replace(pack, tail_bytes as u64 + early_bytes);
                 chosen = Some(time);
             } else {
-                self.packs.remove(&time);
+                self.packs.remove(&(kind, time));
             }
         }
         packer.answers_first = packer.answers_first.saturating_sub(1);
@@ -173,12 +174,12 @@ impl Packs {
         if !is_best
             && !can_wait
             && is_affordable
-            && let Some(pack) = self.make(known, source, packer)
+            && let Some(pack) = self.make(kind, known, source, packer)
         {
-            self.packs.insert(base, pack);
+            self.packs.insert((kind, base), pack);
             chosen = Some(base);
         }
-        let pack = self.packs.get_mut(&chosen?)?;
+        let pack = self.packs.get_mut(&(kind, chosen?))?;
 
         let mut manifest = pack.manifest.clone();
         manifest.also = manifest.also.difference(known);
@@ -197,7 +198,13 @@ impl Packs {
     }
 
     /// Makes the pack for a device that has `known`, if it would have a useful size and can be afforded.
-    fn make(&mut self, known: &DotSet, source: Source, packer: &mut Packer) -> Option<Pack> {
+    fn make(
+        &mut self,
+        kind: PackEncoding,
+        known: &DotSet,
+        source: Source,
+        packer: &mut Packer,
+    ) -> Option<Pack> {
         let Source { feed, run, replica } = source;
         // Even a pack that turns out too small or too large takes a pass over the relation.
         let pass_bytes = 8 * feed.rows.len() as u64;
@@ -208,12 +215,12 @@ impl Packs {
         if size < packer.sizes.least_bytes || size as u64 > BURST_BYTES / 2 {
             let now = seen.len();
             self.unsuitable.retain(|_, &mut until| now < until);
-            self.unsuitable.insert(base.time, now + 1 + (now - base.time) / AGE_PER_WASTE);
+            self.unsuitable.insert((kind, base.time), now + 1 + (now - base.time) / AGE_PER_WASTE);
             return None;
         }
         packer.allowance_bytes = packer.allowance_bytes.checked_sub(size as u64)?;
 
-        let (mut bytes, mut parts) = write(feed, &records, packer.sizes.part_bytes)?;
+        let (mut bytes, mut parts) = parts::write(feed, &records, kind, packer.sizes.part_bytes)?;
         // The run is random, and the content has random actors, so only who has both knows the key.
         let mut hasher = blake3::Hasher::new_derive_key("Driftwood 2027-01-01 key of a pack");
         let key = *hasher.update(&run.to_le_bytes()).update(&bytes).finalize().as_bytes();
@@ -253,45 +260,6 @@ fn select<'a>(
     feed.select_rows(&mut records, 0, &frontier);
     feed.select_bounds(&mut records, 0);
     sorted_by_group(&records, STEPS.into(), usize::from)
-}
-
-/// The parts, one after another and not yet encrypted, and their names but for the hashes.
-/// `None` if some part would be larger than any piece may be.
-fn write(
-    feed: &Feed,
-    records: &[SelectedRecord],
-    part_bytes: usize,
-) -> Option<(Vec<u8>, VecDeque<PartName>)> {
-    let (mut pack, mut parts) = (Vec::new(), VecDeque::new());
-    let mut writer = Writer::new(feed.removed_dots.encode(None, None, usize::MAX).0);
-    let mut steps = records.chunk_by(|a, b| a.step == b.step).peekable();
-    loop {
-        // A part has whole steps, so that another edge can go on from its end.
-        let (mut rows, mut row_bytes) = (Vec::new(), 0);
-        for step in steps.by_ref() {
-            for record in step {
-                if record.is_value() {
-                    writer.values.copy(record.shape, record.bytes);
-                } else {
-                    rows.push((record.shape, record.bytes[0]));
-                    row_bytes += record.len();
-                }
-            }
-            // Rows shrink when they are packed, and the more of them together, the better.
-            if writer.bytes() + row_bytes / 2 >= part_bytes {
-                break;
-            }
-        }
-        writer.records.pack(rows, &feed.codebook);
-        let part = std::mem::take(&mut writer).finish_without_header(&feed.codebook);
-        let bytes = u32::try_from(part.len()).ok().filter(|&it| it <= Request::PIECE_BYTES_MAX)?;
-        let next_step = steps.peek().map(|step| step[0].step).filter(|&step| step < STEPS);
-        pack.extend_from_slice(&part);
-        parts.push_back(PartName { hash: [0; 16], bytes, next_step });
-        if next_step.is_none() {
-            return Some((pack, parts));
-        }
-    }
 }
 
 fn length(chunks: &[Bytes]) -> usize {

@@ -36,7 +36,8 @@ pub(super) struct OpenSync {
     downloads: Vec<download::Request>,
     /// The encodings that the device reads.
     features: Features,
-    takes_packs: bool,
+    /// Absent if the device takes no packs.
+    pack_encoding: Option<download::PackEncoding>,
     relay: RelayRequest,
     relay_account: AccountId,
     /// To the relay's question.
@@ -145,7 +146,8 @@ impl OpenSync {
             account: AccountId::of(caller, Account::Writes),
             downloads: request.downloads,
             features: request.sdk.features,
-            takes_packs: request.takes_packs && request.sdk.features.has(Feature::PacksV1),
+            pack_encoding: download::PackEncoding::best_for(request.sdk.features)
+                .filter(|_| request.takes_packs),
             relay,
             relay_account: AccountId::of(caller, Account::Relays),
             answer: Bytes::new(),
@@ -310,8 +312,10 @@ impl OpenSync {
             let piece = match app.has_edition(download.edition()) {
                 _ if !is_served => return Vec::new(),
                 true if is_sliced => safe.answer_slice(download, &self.claims, is_ahead),
-                true if self.takes_packs => safe.answer_with_pack(download),
-                true => safe.answer(download),
+                true => match self.pack_encoding {
+                    Some(encoding) => safe.answer_with_pack(download, encoding),
+                    None => safe.answer(download),
+                },
                 false if lacks_file && takes_removals => match is_sliced {
                     true => safe.answer_slice(download, &self.claims, is_ahead),
                     false => safe.answer_in_other_edition(download),
