@@ -414,7 +414,7 @@ fn move_along(run: &Run, phone: &mut Phone, trails: &BTreeMap<usize, Views>) {
     let (Some(view), Some(trail)) = (phone.view_mut(), trails.get(&home)) else { return };
     let earlier = trail.partition_point(|&(until_s, _)| until_s <= due_s);
     if let Some((_, newer)) = trail[..earlier].last() {
-        *view = newer.clone();
+        view.move_to(newer);
     }
 }
 
@@ -500,7 +500,7 @@ async fn visit(
         finished(phone.sync(&run, sync, errand).await?)?;
     }
     if let Some(view) = phone.view_mut() {
-        *view = views[&planned.home].clone();
+        view.sync_to(&views[&planned.home], &run);
     }
     Ok(phone)
 }

@@ -9,7 +9,7 @@
 //! If it cannot, the device takes only removals and counts from its answer.
 //!
 //! A large value is *named* by the dot of the cell that it came from. It travels only if the edge
-//! can tell that the device lacks it, or the device asks for it by name.
+//! can tell that the device lacks it, or the device asks for it by name. A device keeps some [`spares`].
 //!
 //! A download is one or more *rounds*, each of one or more bounded [`Piece`]s. [`DownloadState`]
 //! decides what to ask next, and when the pieces add up to a state that an edge really had. The
@@ -23,6 +23,7 @@ mod pack;
 mod publisher;
 mod request;
 pub mod slice;
+pub mod spares;
 mod subscriptions;
 mod wire;
 

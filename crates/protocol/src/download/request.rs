@@ -27,6 +27,9 @@ pub struct Request {
     /// Present if the view is sliced. It follows from the rows that a device has, so it is not stored.
     #[serde(skip)]
     pub slice: Option<SliceCursor>,
+    /// Whether the device has many [spare values](super::spares). That is not stored either.
+    #[serde(skip)]
+    pub has_spares: bool,
 }
 
 impl Request {
@@ -88,6 +91,7 @@ impl Request {
             wanted: Wanted::default(),
             piece_bytes,
             slice: None,
+            has_spares: false,
         }
     }
 }

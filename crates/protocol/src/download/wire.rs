@@ -35,6 +35,7 @@ impl Wire for Request {
             wanted: unless_default(&self.wanted),
             piece_bytes: self.piece_bytes,
             slice: self.slice.to_wire(),
+            has_spares: self.has_spares,
         }
     }
 
@@ -60,6 +61,7 @@ impl Wire for Request {
             wanted: or_default(proto.wanted)?,
             piece_bytes: proto.piece_bytes,
             slice: Wire::from_wire(proto.slice)?,
+            has_spares: proto.has_spares,
         })
     }
 }

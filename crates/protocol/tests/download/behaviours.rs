@@ -1,6 +1,9 @@
 //! What a download costs and survives, one case at a time.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use driftwood_flow::{App, Author, Catalog, Edit, Edition, Value};
@@ -150,6 +153,37 @@ fn a_removed_payload_is_not_sent_again() {
     assert!(has_payload(&scene.edge.answer(&request)));
     scene.edit(&[delete(*CAMPAIGNS, 250)]);
     assert!(!has_payload(&scene.edge.answer(&request)));
+}
+
+#[test]
+fn a_phone_keeps_a_few_payloads_that_have_left_until_they_are_deleted_or_its_view_is_replaced() {
+    let mut scene = Scene::new();
+    scene.switch(1, true);
+    let mut phone = scene.synced_phone();
+    scene.switch(1, false);
+    let on_disk = |phone: &Phone| {
+        let windows = phone.disk.0.values().flat_map(|it| it.windows(PAYLOAD_BYTES / 2));
+        let payloads = windows.filter(|it| it[0] % 2 == 1 && it.iter().all(|&byte| byte == it[0]));
+        BTreeSet::from_iter(payloads.map(|it| i64::from(it[0])))
+    };
+    let force_snapshots = |scene: &mut Scene, phone: &mut Phone| {
+        for cap in 1000..1100 {
+            scene.set_caps(cap);
+            scene.sync(phone);
+        }
+        *phone = phone.reopened();
+    };
+    force_snapshots(&mut scene, &mut phone);
+    let mut spares = on_disk(&phone);
+    assert!(spares.len() == 25 / 5 && phone.request().has_spares);
+
+    scene.edit(&[delete(*CAMPAIGNS, spares.pop_first().unwrap())]);
+    force_snapshots(&mut scene, &mut phone);
+    assert_eq!(on_disk(&phone), spares);
+
+    phone.views.refetch(&mut phone.disk, *ADS);
+    scene.sync(&mut phone);
+    assert!(on_disk(&phone).is_empty() && !phone.request().has_spares);
 }
 
 #[test]

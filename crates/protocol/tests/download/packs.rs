@@ -299,3 +299,25 @@ fn columns_save_a_quarter_of_all_but_the_payloads() {
     });
     assert!(columns < pieces * 3 / 4);
 }
+
+#[test]
+fn a_fourth_return_is_a_fifth_smaller_for_the_payloads_that_the_phone_has_kept() {
+    let (mut network, mut phone) = away(11);
+    assert!(!phone.request().has_spares);
+    for _ in 0..3 {
+        network.play(1800);
+        Trip::whole(&mut phone, &mut network.edges[0]);
+    }
+    let mut newcomer = Phone::new(&pinecrest(), *ADS);
+    newcomer.sync(&mut network.edges[0]);
+    assert!(phone.disk_bytes() < newcomer.disk_bytes() * 7 / 4);
+    network.play(1800);
+    let first = Trip::whole(&mut newcomer, &mut network.edges[1]);
+    let fourths =
+        [phone.reopened(), phone].map(|mut it| Trip::whole(&mut it, &mut network.edges[1]));
+    assert_eq!(fourths[0].packs, fourths[1].packs);
+    for fourth in fourths {
+        println!("{first:?}\n{fourth:?}");
+        assert!(fourth.bytes() < first.bytes() * 4 / 5 && fourth.cost.requests == 2);
+    }
+}

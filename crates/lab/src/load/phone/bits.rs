@@ -17,6 +17,11 @@ impl Bits {
         self.0.get(number as usize / 64).is_some_and(|word| word >> (number % 64) & 1 == 1)
     }
 
+    /// How many numbers there are.
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
     pub fn insert(&mut self, number: u32) {
         self.add_word(number / 64, 1 << (number % 64));
     }

@@ -12,6 +12,7 @@
 use std::sync::Arc;
 
 use driftwood_lattice::Dot;
+use driftwood_protocol::download::spares;
 use parking_lot::Mutex;
 
 use super::{
@@ -33,6 +34,13 @@ pub(super) struct Holding {
     bounds: Arc<Bits>,
 }
 
+/// The names of the payloads that a phone keeps although no row uses them. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Spares {
+    names: Arc<Vec<DotNumber>>,
+    pub are_many: bool,
+}
+
 /// All that phones have in common.
 #[derive(Debug, Default)]
 pub struct Shelf {
@@ -40,6 +48,7 @@ pub struct Shelf {
     pub(super) parts: Memo<OpenedPart>,
     rows: Memo<Rows>,
     bounds: Memo<Bits>,
+    spares: Memo<Vec<DotNumber>>,
     listings: Memo<Listing>,
     /// The last of each that was worked out. Any other would give the same answers, more slowly.
     last_doomed: Mutex<Arc<Doomed>>,
@@ -109,6 +118,18 @@ impl Shelf {
         Holding { rows, bounds: self.bounds.get_or(digest(&highest), || highest) }
     }
 
+    /// The spares of a phone that had the payloads with these `names`, and now has `holding`.
+    pub(super) fn spares(&self, names: &Bits, holding: &Holding, plan: &Plan) -> Spares {
+        let (Rows { values, dead, .. }, payload_bytes) =
+            (&*holding.rows, plan.payload(0).len().max(1));
+        let used_bytes = values.len() * payload_bytes;
+        let unused = names.without(values).without(dead);
+        let names =
+            Vec::from_iter(unused.iter().take(spares::room_bytes(used_bytes) / payload_bytes));
+        let are_many = spares::are_many(names.len() * payload_bytes, used_bytes);
+        Spares { names: self.spares.get_or(digest(&names), || names.clone()), are_many }
+    }
+
     /// The campaigns that the phone would show.
     pub(super) fn list(&self, holding: &Holding, known: &Known, plan: &Plan) -> List {
         let Holding { rows, bounds } = holding;
@@ -136,13 +157,20 @@ impl Shelf {
 }
 
 impl Holding {
+    /// The names of all the payloads that a phone with these `spares` has.
+    pub fn names(&self, spares: &Spares) -> Bits {
+        let mut names = self.rows.values.clone();
+        spares.names.iter().for_each(|&name| names.insert(name));
+        names
+    }
+
     /// A copy into which pieces can be merged.
-    pub fn open(&self) -> Received {
-        let Rows { derivations, dead, values, shadows, .. } = &*self.rows;
+    pub fn open(&self, spares: &Spares) -> Received {
+        let Rows { derivations, dead, shadows, .. } = &*self.rows;
         Received {
             derivations: derivations.clone(),
             dead: dead.clone(),
-            values: values.clone(),
+            values: self.names(spares),
             bounds: Bits::clone(&self.bounds),
             shadows: shadows.clone(),
         }
@@ -224,6 +252,14 @@ impl Weigh for Bits {
 
     fn bytes(&self) -> usize {
         self.bytes()
+    }
+}
+
+impl Weigh for Vec<DotNumber> {
+    const BUDGET_BYTES: usize = 16 << 20;
+
+    fn bytes(&self) -> usize {
+        size_of_val(&self[..])
     }
 }
 

@@ -14,7 +14,7 @@ use hyper::Uri;
 use super::{
     Attempt, Errand, Fetched, SILENCE, Setback, StaleList,
     bits::digest,
-    holding::Holding,
+    holding::{Holding, Spares},
     merging::{Reader, Received, open_part},
     outbox::{Delivery, Outbox},
     packing::impression,
@@ -51,9 +51,13 @@ struct Disk {
     slice: SavedSlice,
 }
 
-/// The view that a phone holds, and its cursor, encoded to save room. Clones share it.
+/// The view that a phone holds. Clones share it.
 #[derive(Clone, Default)]
-pub struct SavedView(Option<Arc<(Box<[u8]>, Holding)>>);
+pub struct SavedView {
+    /// With its cursor, encoded to save room.
+    held: Option<Arc<(Box<[u8]>, Holding)>>,
+    spares: Spares,
+}
 
 /// What outlasts one attempt.
 struct OpenSync {
@@ -98,7 +102,7 @@ impl Light {
     }
 
     pub fn list(&self, run: &Run) -> Result<List, Wrong> {
-        let Some((_, holding)) = self.disk.view.0.as_deref() else {
+        let Some((_, holding)) = self.disk.view.held.as_deref() else {
             return self.disk.slice.list(run);
         };
         Ok(run.shelf.list(holding, &run.facts.numberer().known, &run.plan))
@@ -148,6 +152,7 @@ impl Light {
                 request.unreflected.extend(unreflected.take());
             }
             request.takes_packs = pack_chances > 0;
+            request.downloads.iter_mut().for_each(|it| it.has_spares = disk.view.spares.are_many);
             if sync.was_cut {
                 request.downloads.iter_mut().for_each(Request::shrink);
             }
@@ -383,7 +388,8 @@ impl Download {
                 let list = run.shelf.list(&holding, &known(), &run.plan);
                 let cursor =
                     postcard::to_stdvec(self.download_state.cursor()).expect("a cursor encodes");
-                view.0 = Some(Arc::new((cursor.as_slice().into(), holding)));
+                view.spares = run.shelf.spares(&received.values, &holding, &run.plan);
+                view.held = Some(Arc::new((cursor.as_slice().into(), holding)));
                 return Some((list, floor));
             }
         }
@@ -392,9 +398,22 @@ impl Download {
 }
 
 impl SavedView {
+    /// Takes the rows of `other` as if by a sync. The spares come only from what this phone has had.
+    pub fn sync_to(&mut self, other: &Self, run: &Run) {
+        if let (Some(own), Some(other)) = (&self.held, &other.held) {
+            self.spares = run.shelf.spares(&own.1.names(&self.spares), &other.1, &run.plan);
+        }
+        self.move_to(other);
+    }
+
+    /// Takes the rows of `other` as if its last sync had come later. It gains no spares by that.
+    pub fn move_to(&mut self, other: &Self) {
+        self.held.clone_from(&other.held);
+    }
+
     /// Its cursor, unless the phone has never synced.
     pub fn encoded_cursor(&self) -> Option<&[u8]> {
-        self.0.as_ref().map(|view| &*view.0)
+        self.held.as_ref().map(|view| &*view.0)
     }
 
     /// A name for the edits that an [encoded cursor](Self::encoded_cursor) has seen.
@@ -405,11 +424,11 @@ impl SavedView {
 
     fn cursor(&self) -> Cursor {
         let decode = |bytes| postcard::from_bytes(bytes).expect("it was encoded here");
-        self.0.as_ref().map(|view| decode(&view.0)).unwrap_or_default()
+        self.held.as_ref().map(|view| decode(&view.0)).unwrap_or_default()
     }
 
     fn open(&self) -> Received {
-        self.0.as_ref().map(|view| view.1.open()).unwrap_or_default()
+        self.held.as_ref().map(|view| view.1.open(&self.spares)).unwrap_or_default()
     }
 }
 

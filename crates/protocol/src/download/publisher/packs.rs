@@ -62,10 +62,18 @@ pub(super) struct Packer {
 /// The packs of one relation.
 pub(super) struct Packs {
     pub checkpoints: Checkpoints,
-    /// By their encoding, and the time of their checkpoints.
-    packs: BTreeMap<(PackEncoding, u64), Pack>,
+    /// By their kind, and the time of their checkpoints.
+    packs: BTreeMap<(Kind, u64), Pack>,
     /// For checkpoints whose pack would have the wrong size: the time at which to look again.
-    unsuitable: BTreeMap<(PackEncoding, u64), u64>,
+    unsuitable: BTreeMap<(Kind, u64), u64>,
+}
+
+/// Which of the devices at a checkpoint a pack is for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Kind {
+    encoding: PackEncoding,
+    /// It leaves out the old values that have come back, for devices with [spares](crate::download::spares).
+    is_lean: bool,
 }
 
 struct Pack {
@@ -125,7 +133,19 @@ impl Packs {
     pub fn answer(
         &mut self,
         request: &Request,
-        kind: PackEncoding,
+        encoding: PackEncoding,
+        source: Source,
+        packer: &mut Packer,
+    ) -> Option<Vec<Bytes>> {
+        let mut answer =
+            |is_lean| self.answer_with(Kind { encoding, is_lean }, request, source, packer);
+        request.has_spares.then(|| answer(true)).flatten().or_else(|| answer(false))
+    }
+
+    fn answer_with(
+        &mut self,
+        kind: Kind,
+        request: &Request,
         source: Source,
         packer: &mut Packer,
     ) -> Option<Vec<Bytes>> {
@@ -200,7 +220,7 @@ impl Packs {
     /// Makes the pack for a device that has `known`, if it would have a useful size and can be afforded.
     fn make(
         &mut self,
-        kind: PackEncoding,
+        kind: Kind,
         known: &DotSet,
         source: Source,
         packer: &mut Packer,
@@ -210,17 +230,20 @@ impl Packs {
         let pass_bytes = 8 * feed.rows.len() as u64;
         packer.allowance_bytes = packer.allowance_bytes.checked_sub(pass_bytes)?;
         let (seen, base) = (replica.catalog().seen(), self.checkpoints.base_of(known));
-        let records = select(feed, &base.frontier, &self.checkpoints.absent_after(base), seen);
-        let size: usize = records.iter().map(SelectedRecord::len).sum();
-        if size < packer.sizes.least_bytes || size as u64 > BURST_BYTES / 2 {
+        let frontier = Frontier::new(&base.frontier, seen, feed.codebook.actors());
+        let records =
+            select(feed, &frontier, &self.checkpoints.absent_after(base), kind, packer.sizes);
+        let Some(records) = records.filter(|it| size(it) as u64 <= BURST_BYTES / 2) else {
             let now = seen.len();
             self.unsuitable.retain(|_, &mut until| now < until);
             self.unsuitable.insert((kind, base.time), now + 1 + (now - base.time) / AGE_PER_WASTE);
             return None;
-        }
-        packer.allowance_bytes = packer.allowance_bytes.checked_sub(size as u64)?;
+        };
+        packer.allowance_bytes = packer.allowance_bytes.checked_sub(size(&records) as u64)?;
 
-        let (mut bytes, mut parts) = parts::write(feed, &records, kind, packer.sizes.part_bytes)?;
+        let records = sorted_by_group(&records, STEPS.into(), usize::from);
+        let (mut bytes, mut parts) =
+            parts::write(feed, &records, kind.encoding, packer.sizes.part_bytes)?;
         // The run is random, and the content has random actors, so only who has both knows the key.
         let mut hasher = blake3::Hasher::new_derive_key("Driftwood 2027-01-01 key of a pack");
         let key = *hasher.update(&run.to_le_bytes()).update(&bytes).finalize().as_bytes();
@@ -246,20 +269,32 @@ impl Packs {
     }
 }
 
-/// The records that a device with `base` may lack, in the order of their steps.
+/// The records of a pack from `frontier`. `None` if it would not be worth the request that it takes.
 fn select<'a>(
     feed: &'a Feed,
-    base: &DotSet,
+    frontier: &Frontier,
     absent: &HashSet<Dot>,
-    seen: &DotSet,
-) -> Vec<SelectedRecord<'a>> {
-    let (frontier, mut records) = (Frontier::new(base, seen, feed.codebook.actors()), Vec::new());
+    kind: Kind,
+    sizes: PackSizes,
+) -> Option<Vec<SelectedRecord<'a>>> {
+    let mut records = Vec::new();
     feed.select_values(&mut records, 0, |value| {
-        !frontier.contains(value.newest) || absent.contains(&feed.dot(value.newest))
+        frontier.contains(value.newest) && absent.contains(&feed.dot(value.newest))
     });
-    feed.select_rows(&mut records, 0, &frontier);
+    let returned_bytes = size(&records);
+    if kind.is_lean {
+        records.clear();
+    }
+    feed.select_new_values(&mut records, frontier);
+    feed.select_rows(&mut records, 0, frontier);
     feed.select_bounds(&mut records, 0);
-    sorted_by_group(&records, STEPS.into(), usize::from)
+    // A lean pack takes yet another request, for the values that it leaves out and the device lacks.
+    let worth_bytes = if kind.is_lean { returned_bytes } else { size(&records) };
+    (worth_bytes >= sizes.least_bytes).then_some(records)
+}
+
+fn size(records: &[SelectedRecord]) -> usize {
+    records.iter().map(SelectedRecord::len).sum()
 }
 
 fn length(chunks: &[Bytes]) -> usize {

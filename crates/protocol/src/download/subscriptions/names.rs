@@ -6,13 +6,17 @@
 use driftwood_flow::{DenseMap, Value};
 use driftwood_lattice::Dot;
 
-/// Unused values are dropped once one in so many is new.
+use crate::download::{format::string, spares};
+
+/// The spares are chosen again once one value in so many is new.
 const SWEEP_SHARE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Names {
     values: DenseMap<Dot, Value>,
     added_since_sweep: usize,
+    /// As of when the [`spares`] were last chosen.
+    pub has_many_spares: bool,
 }
 
 impl Names {
@@ -39,18 +43,45 @@ impl Names {
         self.retain(|place, _, value| place < first || value.is_shared());
     }
 
-    /// Drops the values whose names are dead, and makes room for `arriving` more. It may drop any
-    /// that no row uses, but for those `wanted`. An edge sends a value again if a row comes to need it.
-    pub fn sweep(&mut self, is_dead: impl Fn(Dot) -> bool, arriving: usize, wanted: &[Dot]) {
+    /// Counts `arriving` new values, and says whether it is time for [`Self::sweep`].
+    pub fn is_sweep_due(&mut self, arriving: usize) -> bool {
         self.added_since_sweep += arriving;
-        let is_due = self.added_since_sweep > self.len() / SWEEP_SHARE;
-        if is_due {
-            self.added_since_sweep = 0;
+        self.added_since_sweep > self.len() / SWEEP_SHARE
+    }
+
+    /// Drops the values that no row uses, but for those `wanted`, and the spares. An edge sends a value
+    /// again if a row comes to need it.
+    pub fn sweep(&mut self, wanted: &[Dot], arriving_bytes: usize) {
+        self.added_since_sweep = 0;
+        let mut is_kept = self.flags(wanted.iter().copied());
+        for (is_kept, (_, value)) in is_kept.iter_mut().zip(self.values.entries()) {
+            *is_kept |= value.is_shared();
         }
-        let is_wanted = self.flags(wanted.iter().copied());
-        self.retain(|place, name, value| {
-            !is_dead(name) && (!is_due || is_wanted[place] || value.is_shared())
-        });
+        self.choose_spares(&is_kept, arriving_bytes)
+            .into_iter()
+            .for_each(|place| is_kept[place] = true);
+        self.retain(|place, _, _| is_kept[place]);
+    }
+
+    /// The places of the unused values that there is room for. Those that came last are preferred.
+    pub fn choose_spares(&mut self, is_used: &[bool], arriving_bytes: usize) -> Vec<usize> {
+        let bytes = |place: usize| string(&self.values.entries()[place].1).map_or(0, <[u8]>::len);
+        let used = (0..self.len()).filter(|&place| is_used[place]);
+        let used_bytes = arriving_bytes + used.map(bytes).sum::<usize>();
+        let (mut chosen, mut spare_bytes) = (Vec::new(), 0);
+        for place in (0..self.len()).rev().filter(|&place| !is_used[place]) {
+            if spare_bytes + bytes(place) <= spares::room_bytes(used_bytes) {
+                spare_bytes += bytes(place);
+                chosen.push(place);
+            }
+        }
+        self.has_many_spares = spares::are_many(spare_bytes, used_bytes);
+        chosen
+    }
+
+    /// The name at `place`.
+    pub fn name(&self, place: usize) -> Dot {
+        self.values.entries()[place].0
     }
 
     /// For each place, whether its name is among `names`.

@@ -19,13 +19,15 @@ use crate::{
 const PIECE_BYTES: u32 = 128 << 10;
 
 /// Replaces the applied pieces by `state`, and by the values that it or the `coming` pieces need.
-/// Drops the other `names`. It relies on the values that those pieces bring, so they must be kept.
+/// Drops the other `names`, but for some if it `keeps_spares`. It relies on the values that those pieces
+/// bring, so they must be kept.
 pub(super) fn write(
     disk: &mut dyn Storage,
     archive: &mut Archive,
     state: &ViewState,
     names: &mut Names,
     coming: &Survey,
+    keeps_spares: bool,
 ) {
     archive.drop_applied(disk);
     let (removed_dots, _) = encode_removed_dots(state.dead().runs(), usize::MAX);
@@ -35,7 +37,7 @@ pub(super) fn write(
     for (carrier, derivations) in state.carriers().enumerate() {
         for Derivation { row, support } in derivations {
             let support = support.dots();
-            let cells = || support.iter().filter_map(|&dot| Some((dot, names.get(dot)?)));
+            let cells = || support.iter().filter_map(|&dot| Some((dot, snapshot.names.get(dot)?)));
             let record = snapshot.codebook.derivation(carrier, row, &support, cells);
             snapshot.add(&record, &support);
         }
@@ -43,6 +45,12 @@ pub(super) fn write(
     for &name in coming.reused() {
         snapshot.add_value(name);
         snapshot.flush_if_full();
+    }
+    if keeps_spares {
+        for place in snapshot.names.choose_spares(&snapshot.kept, coming.brought_bytes) {
+            snapshot.add_value(snapshot.names.name(place));
+            snapshot.flush_if_full();
+        }
     }
     for &(loser, winner) in state.shadows() {
         let record = snapshot.codebook.shadow(loser, winner);
@@ -55,6 +63,7 @@ pub(super) fn write(
     snapshot.flush();
     let kept = snapshot.kept;
     names.retain(|place, _, _| kept[place]);
+    names.has_many_spares &= keeps_spares;
 }
 
 struct Snapshot<'a> {
@@ -62,7 +71,7 @@ struct Snapshot<'a> {
     archive: &'a mut Archive,
     codebook: Codebook,
     writer: Writer,
-    names: &'a Names,
+    names: &'a mut Names,
     /// Whether each of the names is on the disk, or is about to be.
     kept: Vec<bool>,
 }

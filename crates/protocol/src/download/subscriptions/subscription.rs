@@ -136,6 +136,7 @@ impl Subscription {
         })?;
         let removed_dots = merge_removed_dots(holder, relation, &mut applied, &mut names).0;
         merge_rows(holder, &app, relation, removed_dots, &mut names, |update| {
+            update.is_restoring = true;
             archive.read(disk, archive.applied(), |piece| update.read(piece))
         })?;
         let mut slice = Slice::load(disk, holder, &app, relation)?;
@@ -250,7 +251,8 @@ impl Subscription {
 
     pub fn request(&self) -> Request {
         let request = self.removals_request.as_ref().unwrap_or(self.download_state.request());
-        Request { slice: self.slice.cursor(self.is_replacing()), ..request.clone() }
+        let has_spares = self.names.has_many_spares;
+        Request { slice: self.slice.cursor(self.is_replacing()), has_spares, ..request.clone() }
     }
 
     pub fn begin_sync(&mut self) {
@@ -504,7 +506,9 @@ impl Subscription {
             merge_removed_dots(holder, relation, &mut survey, &mut self.names);
         let takes_snapshot = needs_snapshot || archive.would_bloat(bytes);
         if takes_snapshot {
-            snapshot::write(disk, archive, holder.state(relation), &mut self.names, &survey);
+            // A state that is replaced may have had rows which the device can no longer read.
+            let (state, keeps_spares) = (holder.state(relation), !needs_snapshot);
+            snapshot::write(disk, archive, state, &mut self.names, &survey, keeps_spares);
         }
         drop(survey);
         let has_rows =

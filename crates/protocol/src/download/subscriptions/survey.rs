@@ -16,6 +16,8 @@ pub(super) struct Survey {
     pub dead: DotSet,
     /// The values that the pieces bring. The first under a name stands.
     brought: HashMap<Dot, Option<Type>>,
+    /// Their size. One that comes twice counts twice.
+    pub brought_bytes: usize,
     /// The values that the device has, and that the pieces name.
     reused: Vec<Dot>,
     unmet: Vec<Need>,
@@ -45,6 +47,11 @@ impl Survey {
         piece.visit(|item| match item {
             Item::RemovedDots(run) => removed_dots.push(run),
             Item::Value { name, value } => {
+                later.brought_bytes += match value {
+                    Field::Text(text) => text.len(),
+                    Field::Bytes(bytes) => bytes.len(),
+                    _ => 0,
+                };
                 fits &= type_of(value).map(|ty| later.brought.entry(name).or_insert(ty)).is_ok();
             }
             Item::Derivation { carrier, .. } if held.shape.held_labels(carrier) => {}
@@ -75,6 +82,7 @@ impl Survey {
         }
         self.dead.merge(&removed_dots.finish());
         later.brought.into_iter().for_each(|(name, ty)| _ = self.brought.entry(name).or_insert(ty));
+        self.brought_bytes += later.brought_bytes;
         self.reused.append(&mut later.reused);
         self.unmet.append(&mut later.unmet);
         Ok(())
@@ -98,7 +106,10 @@ impl Survey {
 
     /// Drops the `names` that are of no more use. Call it once the holder has merged the removed dots.
     pub fn make_room(&self, names: &mut Names, dead: &DotProbe) {
-        names.sweep(|name| dead.contains(name), self.brought.len(), &self.reused);
+        names.retain(|_, name, _| !dead.contains(name));
+        if names.is_sweep_due(self.brought.len()) {
+            names.sweep(&self.reused, self.brought_bytes);
+        }
     }
 
     /// The names whose values the pieces bring, in no order that may reach a result.

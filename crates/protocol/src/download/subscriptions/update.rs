@@ -18,6 +18,8 @@ pub(super) struct Update<'a> {
     shape: ViewShape<'a>,
     /// How many names there were before. The first value under a name stands.
     old_names: usize,
+    /// Whether the pieces are all that the device has, so that their unused values are its spares.
+    pub is_restoring: bool,
     carriers: Vec<Vec<Derivation>>,
     waiting: Vec<Waiting>,
     shadows: BTreeSet<(Dot, Dot)>,
@@ -37,7 +39,17 @@ impl<'a> Update<'a> {
     pub fn new(dead: DotProbe<'a>, names: &'a mut Names, shape: ViewShape<'a>) -> Self {
         let (carriers, waiting, shadows, bounds) = Default::default();
         let old_names = names.len();
-        Self { dead, old_names, names, shape, carriers, waiting, shadows, bounds }
+        Self {
+            dead,
+            old_names,
+            is_restoring: false,
+            names,
+            shape,
+            carriers,
+            waiting,
+            shadows,
+            bounds,
+        }
     }
 
     /// Adds what `piece` says.
@@ -60,7 +72,10 @@ impl<'a> Update<'a> {
                 self.admit(Waiting { carrier, row: row.collect(), support })?;
             }
         }
-        self.names.drop_unused_from(self.old_names);
+        match self.is_restoring {
+            true => self.names.sweep(&[], 0),
+            false => self.names.drop_unused_from(self.old_names),
+        }
         let carriers = self.carriers.into_iter().map(in_order).collect();
         let state = ViewState::from_parts(carriers, DotSet::new(), self.shadows, self.bounds);
         self.waiting.is_empty().then_some(state).ok_or(DownloadError::Malformed)
