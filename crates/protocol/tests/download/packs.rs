@@ -321,3 +321,27 @@ fn a_fourth_return_is_a_fifth_smaller_for_the_payloads_that_the_phone_has_kept()
         assert!(fourth.bytes() < first.bytes() * 4 / 5 && fourth.cost.requests == 2);
     }
 }
+
+#[test]
+fn phones_from_before_an_edge_was_wiped_share_its_packs() {
+    let (mut network, earlier) = away(12);
+    let mut phones = [earlier.reopened(), earlier.reopened()];
+    for phone in &mut phones {
+        phone.sync(&mut network.edges[0]);
+        network.play(30);
+    }
+    network.play(1800);
+    let mut wiped = Edge::new(&pinecrest(), 9);
+    wiped.merge(network.edges[0].replica.catalog());
+    wiped.raised = network.edges[0].raised.clone();
+    wiped
+        .raised
+        .iter()
+        .for_each(|(tally, key, level)| _ = wiped.replica.raise(*tally, key, *level));
+    wiped.replica.step();
+    wiped.set_pack_sizes(SMALL);
+    wiped.restart(10);
+    let [first, second] = phones.map(|mut phone| Trip::whole(&mut phone, &mut wiped));
+    assert!(first.packs == second.packs && second.pack_bytes > second.bytes() / 2, "{second:?}");
+    assert!(Trip::whole(&mut earlier.reopened(), &mut wiped).pack_bytes > first.pack_bytes);
+}

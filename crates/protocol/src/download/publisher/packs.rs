@@ -2,6 +2,7 @@
 //!
 //! There is a pack for each [checkpoint](super::checkpoints) that devices are returning from. It has
 //! all that such a device lacks, as of when it was made. It is made again once its [tail](super::tail) has grown.
+//! A new or wiped edge has no old checkpoints, so its packs start from the frontiers that devices tell.
 //!
 //! Every sync waits while a pack is made, and a storm or a bulk edit calls for dozens at once. So one
 //! is made at once only if no other will do. Until it is its turn, its devices get a pack from a little
@@ -38,6 +39,8 @@ const PACK_PER_TAIL: usize = 24;
 const AGE_PER_WASTE: u64 = 8;
 /// The same, for a pack that it gets while its own waits to be made.
 const AGE_PER_STOPGAP: u64 = 2;
+/// The same, for a pack that starts from another device's frontier.
+const AGE_PER_BORROWED: u64 = 16;
 /// A pack that can wait is made once so many answers have been given since the last, or a round has begun.
 const ANSWERS_PER_PACK: u32 = 16;
 /// How many bytes of packs may be made in a round of 0.8 s, which is about 2% of a core.
@@ -77,7 +80,7 @@ struct Kind {
 }
 
 struct Pack {
-    /// The frontier of its checkpoint, which may since have been thinned away.
+    /// The frontier from which it starts: that of a device, or of a checkpoint that may since have gone.
     base: DotSet,
     /// For a device that has nothing.
     manifest: Manifest,
@@ -160,10 +163,20 @@ impl Packs {
         if now - time < gap || moment.is_some_and(|it| feed.has_less_after(it.had, least_bytes)) {
             return None;
         }
-        let base = self.checkpoints.base_of(known).time;
         let earliest = |share: u64| time.saturating_sub(gap.max((now - time) / share));
-        let is_unsuitable = self.unsuitable.get(&(kind, base)).is_some_and(|&until| now < until);
-        if base < earliest(AGE_PER_WASTE) || is_unsuitable {
+        let checkpoint = self.checkpoints.base_of(known).time;
+        let base = match moment {
+            _ if checkpoint >= earliest(AGE_PER_WASTE) => checkpoint,
+            // An ordinary piece has the old values too, since this run remembers when they were absent.
+            Some(_) => return None,
+            None => {
+                let mut near = self.packs.range((kind, earliest(AGE_PER_BORROWED))..=(kind, time));
+                near.rfind(|(_, pack)| known.covers(&pack.base)).map_or(time, |(&(_, at), _)| at)
+            }
+        };
+        if self.unsuitable.get(&(kind, base)).is_some_and(|&until| now < until)
+            || kind.is_lean && base != checkpoint
+        {
             return None;
         }
 
@@ -177,6 +190,7 @@ impl Packs {
         };
         let mut near = self.packs.range_mut((kind, earliest(AGE_PER_STOPGAP))..=(kind, base)).rev();
         let (mut chosen, mut is_best, mut is_affordable) = (None, false, true);
+        let mut outgrown = None;
         if let Some((&(_, time), pack)) = near.find(|(_, pack)| is_usable(pack)) {
             let tail_bytes = length(pack.tail.piece(source));
             let fresh_bytes = (pack.bytes / PACK_PER_TAIL).max(packer.sizes.part_bytes / 4);
@@ -186,16 +200,15 @@ impl Packs {
                 is_affordable = packer.can_replace(pack, tail_bytes as u64 + early_bytes);
                 chosen = Some(time);
             } else {
-                self.packs.remove(&(kind, time));
+                outgrown = Some(time);
             }
         }
         packer.answers_first = packer.answers_first.saturating_sub(1);
         let can_wait = chosen.is_some() && packer.answers_first > 0;
-        if !is_best
-            && !can_wait
-            && is_affordable
-            && let Some(pack) = self.make(kind, known, source, packer)
-        {
+        let is_due = !is_best && !can_wait && is_affordable;
+        let made = is_due.then(|| self.make(kind, base, known, source, packer)).flatten();
+        outgrown.inspect(|&time| _ = self.packs.remove(&(kind, time)));
+        if let Some(pack) = made {
             self.packs.insert((kind, base), pack);
             chosen = Some(base);
         }
@@ -217,10 +230,11 @@ impl Packs {
         Some([manifest.encode(request.relation)].into_iter().chain(tail).collect())
     }
 
-    /// Makes the pack for a device that has `known`, if it would have a useful size and can be afforded.
+    /// Makes the pack from `time` for a device that has `known`, if it would have a useful size and can be afforded.
     fn make(
         &mut self,
         kind: Kind,
+        time: u64,
         known: &DotSet,
         source: Source,
         packer: &mut Packer,
@@ -229,14 +243,21 @@ impl Packs {
         // Even a pack that turns out too small or too large takes a pass over the relation.
         let pass_bytes = 8 * feed.rows.len() as u64;
         packer.allowance_bytes = packer.allowance_bytes.checked_sub(pass_bytes)?;
-        let (seen, base) = (replica.catalog().seen(), self.checkpoints.base_of(known));
-        let frontier = Frontier::new(&base.frontier, seen, feed.codebook.actors());
-        let records =
-            select(feed, &frontier, &self.checkpoints.absent_after(base), kind, packer.sizes);
+        let (seen, checkpoint) = (replica.catalog().seen(), self.checkpoints.base_of(known));
+        let (base, absent) = match self.packs.get(&(kind, time)) {
+            _ if checkpoint.time == time => {
+                (&checkpoint.frontier, self.checkpoints.absent_after(checkpoint))
+            }
+            // Without a checkpoint, devices ask by name for the old values that have come back.
+            Some(pack) if known.covers(&pack.base) => (&pack.base, HashSet::default()),
+            _ => (known, HashSet::default()),
+        };
+        let frontier = Frontier::new(base, seen, feed.codebook.actors());
+        let records = select(feed, &frontier, &absent, kind, packer.sizes);
         let Some(records) = records.filter(|it| size(it) as u64 <= BURST_BYTES / 2) else {
             let now = seen.len();
             self.unsuitable.retain(|_, &mut until| now < until);
-            self.unsuitable.insert((kind, base.time), now + 1 + (now - base.time) / AGE_PER_WASTE);
+            self.unsuitable.insert((kind, time), now + 1 + (now - time) / AGE_PER_WASTE);
             return None;
         };
         packer.allowance_bytes = packer.allowance_bytes.checked_sub(size(&records) as u64)?;
@@ -258,7 +279,7 @@ impl Packs {
         let (position, bounds) =
             (Position { run, tick: feed.tick }, feed.bounds_digest.to_le_bytes());
         let manifest = Manifest { id, key, also: seen.clone(), position, bounds, offset: 0, parts };
-        let (base, made_after_bytes) = (base.frontier.clone(), packer.total_bytes);
+        let (base, made_after_bytes) = (base.clone(), packer.total_bytes);
         let tail = Tail::new(self.checkpoints.edition(), &manifest);
         let pack = Pack { base, manifest, bytes: offset, made_after_bytes, tail };
         packer.answers_first = ANSWERS_PER_PACK;
