@@ -298,8 +298,11 @@ impl Device {
         let is_last = is_last && !session.only_uploads && self.question(session).is_none();
         let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
-        let mut downloads =
-            Vec::from_iter(due.map(|&relation| self.subscriptions.request(relation)));
+        let mut downloads = Vec::from_iter(due.map(|&relation| {
+            let mut download = self.subscriptions.request(relation);
+            download.spare_bytes = self.subscriptions.spare_bytes(relation);
+            download
+        }));
         // Long cursors take turns.
         while downloads.len() > 1 && wire::size(&downloads) > download::Request::TOLD_BYTES_MAX {
             downloads.pop();

@@ -27,9 +27,9 @@ pub struct Request {
     /// Present if the view is sliced. It follows from the rows that a device has, so it is not stored.
     #[serde(skip)]
     pub slice: Option<SliceCursor>,
-    /// Whether the device has many [spare values](super::spares). That is not stored either.
+    /// The size of the device's [spare values](super::spares). It is only a hint, which is added as the request is sent.
     #[serde(skip)]
-    pub has_spares: bool,
+    pub spare_bytes: u32,
 }
 
 impl Request {
@@ -91,7 +91,7 @@ impl Request {
             wanted: Wanted::default(),
             piece_bytes,
             slice: None,
-            has_spares: false,
+            spare_bytes: 0,
         }
     }
 }

@@ -35,7 +35,7 @@ impl Wire for Request {
             wanted: unless_default(&self.wanted),
             piece_bytes: self.piece_bytes,
             slice: self.slice.to_wire(),
-            has_spares: self.has_spares,
+            spare_bytes: self.spare_bytes,
         }
     }
 
@@ -61,7 +61,7 @@ impl Wire for Request {
             wanted: or_default(proto.wanted)?,
             piece_bytes: proto.piece_bytes,
             slice: Wire::from_wire(proto.slice)?,
-            has_spares: proto.has_spares,
+            spare_bytes: proto.spare_bytes,
         })
     }
 }

@@ -167,15 +167,15 @@ fn a_phone_keeps_a_few_payloads_that_have_left_until_they_are_deleted_or_its_vie
         BTreeSet::from_iter(payloads.map(|it| i64::from(it[0])))
     };
     let force_snapshots = |scene: &mut Scene, phone: &mut Phone| {
-        for cap in 1000..1100 {
-            scene.set_caps(cap);
+        for cap in 1000..1100_i64 {
+            scene.edit(&Vec::from_iter((0..25).map(|id| update(*CAMPAIGNS, 2 * id, CAP, cap))));
             scene.sync(phone);
         }
         *phone = phone.reopened();
     };
     force_snapshots(&mut scene, &mut phone);
     let mut spares = on_disk(&phone);
-    assert!(spares.len() == 25 / 5 && phone.request().has_spares);
+    assert_eq!((spares.len(), phone.views.spare_bytes(*ADS)), (25 / 5, 5000));
 
     scene.edit(&[delete(*CAMPAIGNS, spares.pop_first().unwrap())]);
     force_snapshots(&mut scene, &mut phone);
@@ -183,7 +183,7 @@ fn a_phone_keeps_a_few_payloads_that_have_left_until_they_are_deleted_or_its_vie
 
     phone.views.refetch(&mut phone.disk, *ADS);
     scene.sync(&mut phone);
-    assert!(on_disk(&phone).is_empty() && !phone.request().has_spares);
+    assert!(on_disk(&phone).is_empty() && phone.views.spare_bytes(*ADS) == 0);
 }
 
 #[test]

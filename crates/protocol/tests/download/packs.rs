@@ -29,7 +29,8 @@ impl Trip {
     /// Syncs at `edge`, until that is done or the link is cut after so many `parts`. Says which.
     fn sync(&mut self, phone: &mut Phone, edge: &mut Edge, mut parts: usize) -> bool {
         loop {
-            let request = phone.request();
+            let mut request = phone.request();
+            request.spare_bytes = phone.views.spare_bytes(*ADS);
             let answer = edge.answer_with_pack(&request);
             self.cost.add(&request, &answer);
             let mut last = Some(answer.clone());
@@ -303,7 +304,6 @@ fn columns_save_a_quarter_of_all_but_the_payloads() {
 #[test]
 fn a_fourth_return_is_a_fifth_smaller_for_the_payloads_that_the_phone_has_kept() {
     let (mut network, mut phone) = away(11);
-    assert!(!phone.request().has_spares);
     for _ in 0..3 {
         network.play(1800);
         Trip::whole(&mut phone, &mut network.edges[0]);

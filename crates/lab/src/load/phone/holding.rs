@@ -38,7 +38,7 @@ pub(super) struct Holding {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Spares {
     names: Arc<Vec<DotNumber>>,
-    pub are_many: bool,
+    pub bytes: u32,
 }
 
 /// All that phones have in common.
@@ -126,8 +126,8 @@ impl Shelf {
         let unused = names.without(values).without(dead);
         let names =
             Vec::from_iter(unused.iter().take(spares::room_bytes(used_bytes) / payload_bytes));
-        let are_many = spares::are_many(names.len() * payload_bytes, used_bytes);
-        Spares { names: self.spares.get_or(digest(&names), || names.clone()), are_many }
+        let bytes = (names.len() * payload_bytes) as u32;
+        Spares { names: self.spares.get_or(digest(&names), || names.clone()), bytes }
     }
 
     /// The campaigns that the phone would show.

@@ -152,7 +152,7 @@ impl Light {
                 request.unreflected.extend(unreflected.take());
             }
             request.takes_packs = pack_chances > 0;
-            request.downloads.iter_mut().for_each(|it| it.has_spares = disk.view.spares.are_many);
+            request.downloads.iter_mut().for_each(|it| it.spare_bytes = disk.view.spares.bytes);
             if sync.was_cut {
                 request.downloads.iter_mut().for_each(Request::shrink);
             }

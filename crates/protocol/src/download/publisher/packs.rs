@@ -67,8 +67,15 @@ pub(super) struct Packs {
     pub checkpoints: Checkpoints,
     /// By their kind, and the time of their checkpoints.
     packs: BTreeMap<(Kind, u64), Pack>,
-    /// For checkpoints whose pack would have the wrong size: the time at which to look again.
-    unsuitable: BTreeMap<(Kind, u64), u64>,
+    /// The packs that were found not to be worth making.
+    unsuitable: BTreeMap<(Kind, u64), Unsuitable>,
+}
+
+struct Unsuitable {
+    /// The time at which to look again.
+    until: u64,
+    /// If it would suit a device that has more spares: how many bytes of them.
+    spare_bytes_min: Option<usize>,
 }
 
 /// Which of the devices at a checkpoint a pack is for.
@@ -85,6 +92,8 @@ struct Pack {
     /// For a device that has nothing.
     manifest: Manifest,
     bytes: usize,
+    /// The size of the values that it leaves out, if it is lean.
+    left_out_bytes: usize,
     /// [`Packer::total_bytes`], just before it was made.
     made_after_bytes: u64,
     tail: Tail,
@@ -140,9 +149,11 @@ impl Packs {
         source: Source,
         packer: &mut Packer,
     ) -> Option<Vec<Bytes>> {
+        let least_bytes = packer.sizes.least_bytes;
         let mut answer =
             |is_lean| self.answer_with(Kind { encoding, is_lean }, request, source, packer);
-        request.has_spares.then(|| answer(true)).flatten().or_else(|| answer(false))
+        let has_spares = request.spare_bytes as usize > least_bytes;
+        has_spares.then(|| answer(true)).flatten().or_else(|| answer(false))
     }
 
     fn answer_with(
@@ -174,7 +185,11 @@ impl Packs {
                 near.rfind(|(_, pack)| known.covers(&pack.base)).map_or(time, |(&(_, at), _)| at)
             }
         };
-        if self.unsuitable.get(&(kind, base)).is_some_and(|&until| now < until)
+        let spare_bytes = request.spare_bytes as usize;
+        let applies = |it: &Unsuitable| {
+            now < it.until && it.spare_bytes_min.is_none_or(|min| spare_bytes < min)
+        };
+        if self.unsuitable.get(&(kind, base)).is_some_and(applies)
             || kind.is_lean && base != checkpoint
         {
             return None;
@@ -187,6 +202,7 @@ impl Packs {
                 && position.tick >= feed.first_tick.max(tick.unwrap_or(0))
                 && also.covers(known)
                 && known.covers(&pack.base)
+                && pack.left_out_bytes <= spare_bytes
         };
         let mut near = self.packs.range_mut((kind, earliest(AGE_PER_STOPGAP))..=(kind, base)).rev();
         let (mut chosen, mut is_best, mut is_affordable) = (None, false, true);
@@ -206,7 +222,8 @@ impl Packs {
         packer.answers_first = packer.answers_first.saturating_sub(1);
         let can_wait = chosen.is_some() && packer.answers_first > 0;
         let is_due = !is_best && !can_wait && is_affordable;
-        let made = is_due.then(|| self.make(kind, base, known, source, packer)).flatten();
+        let made =
+            is_due.then(|| self.make((kind, base), known, spare_bytes, source, packer)).flatten();
         outgrown.inspect(|&time| _ = self.packs.remove(&(kind, time)));
         if let Some(pack) = made {
             self.packs.insert((kind, base), pack);
@@ -233,9 +250,9 @@ impl Packs {
     /// Makes the pack from `time` for a device that has `known`, if it would have a useful size and can be afforded.
     fn make(
         &mut self,
-        kind: Kind,
-        time: u64,
+        (kind, time): (Kind, u64),
         known: &DotSet,
+        spare_bytes: usize,
         source: Source,
         packer: &mut Packer,
     ) -> Option<Pack> {
@@ -253,14 +270,20 @@ impl Packs {
             _ => (known, HashSet::default()),
         };
         let frontier = Frontier::new(base, seen, feed.codebook.actors());
-        let records = select(feed, &frontier, &absent, kind, packer.sizes);
-        let Some(records) = records.filter(|it| size(it) as u64 <= BURST_BYTES / 2) else {
+        let (records, left_out_bytes) = select(feed, &frontier, &absent, kind);
+        // A pack takes a request of its own. A lean one takes yet another, for the values that the device lacks.
+        let (size, least_bytes) = (size(&records), packer.sizes.least_bytes);
+        let is_sized = least_bytes <= if kind.is_lean { left_out_bytes } else { size }
+            && size as u64 <= BURST_BYTES / 2;
+        if !is_sized || spare_bytes < left_out_bytes {
             let now = seen.len();
-            self.unsuitable.retain(|_, &mut until| now < until);
-            self.unsuitable.insert((kind, time), now + 1 + (now - time) / AGE_PER_WASTE);
+            self.unsuitable.retain(|_, it| now < it.until);
+            let (until, spare_bytes_min) =
+                (now + 1 + (now - time) / AGE_PER_WASTE, is_sized.then_some(left_out_bytes));
+            self.unsuitable.insert((kind, time), Unsuitable { until, spare_bytes_min });
             return None;
-        };
-        packer.allowance_bytes = packer.allowance_bytes.checked_sub(size(&records) as u64)?;
+        }
+        packer.allowance_bytes = packer.allowance_bytes.checked_sub(size as u64)?;
 
         let records = sorted_by_group(&records, STEPS.into(), usize::from);
         let (mut bytes, mut parts) =
@@ -281,7 +304,7 @@ impl Packs {
         let manifest = Manifest { id, key, also: seen.clone(), position, bounds, offset: 0, parts };
         let (base, made_after_bytes) = (base.clone(), packer.total_bytes);
         let tail = Tail::new(self.checkpoints.edition(), &manifest);
-        let pack = Pack { base, manifest, bytes: offset, made_after_bytes, tail };
+        let pack = Pack { base, manifest, bytes: offset, left_out_bytes, made_after_bytes, tail };
         packer.answers_first = ANSWERS_PER_PACK;
         packer.total_bytes += offset as u64;
         packer.made.push((id, bytes.into()));
@@ -290,28 +313,22 @@ impl Packs {
     }
 }
 
-/// The records of a pack from `frontier`. `None` if it would not be worth the request that it takes.
+/// The records of a pack from `frontier`. Also the size of the values that it leaves out, if it is lean.
 fn select<'a>(
     feed: &'a Feed,
     frontier: &Frontier,
     absent: &HashSet<Dot>,
     kind: Kind,
-    sizes: PackSizes,
-) -> Option<Vec<SelectedRecord<'a>>> {
+) -> (Vec<SelectedRecord<'a>>, usize) {
     let mut records = Vec::new();
     feed.select_values(&mut records, 0, |value| {
         frontier.contains(value.newest) && absent.contains(&feed.dot(value.newest))
     });
-    let returned_bytes = size(&records);
-    if kind.is_lean {
-        records.clear();
-    }
+    let left_out_bytes = if kind.is_lean { size(&std::mem::take(&mut records)) } else { 0 };
     feed.select_new_values(&mut records, frontier);
     feed.select_rows(&mut records, 0, frontier);
     feed.select_bounds(&mut records, 0);
-    // A lean pack takes yet another request, for the values that it leaves out and the device lacks.
-    let worth_bytes = if kind.is_lean { returned_bytes } else { size(&records) };
-    (worth_bytes >= sizes.least_bytes).then_some(records)
+    (records, left_out_bytes)
 }
 
 fn size(records: &[SelectedRecord]) -> usize {

@@ -274,6 +274,11 @@ impl Subscriptions {
         self.each[&relation].request()
     }
 
+    /// What to tell an edge as [`Request::spare_bytes`].
+    pub fn spare_bytes(&self, relation: RelationId) -> u32 {
+        self.each.get(&relation).map_or(0, Subscription::spare_bytes)
+    }
+
     /// Says what the edge has offered with the pieces that are about to be received.
     pub fn set_offer(&mut self, offer: Option<Offer>) {
         self.each.values_mut().for_each(|it| it.set_offer(offer));
@@ -314,7 +319,8 @@ impl Subscriptions {
         bytes: Bytes,
     ) -> Result<Progress, DownloadError> {
         let subscription = self.each.get_mut(&request.relation);
-        let current = subscription.filter(|subscription| subscription.request() == *request);
+        let spare_bytes = request.spare_bytes;
+        let current = subscription.filter(|it| Request { spare_bytes, ..it.request() } == *request);
         let subscription = current.ok_or(DownloadError::Stale)?;
         let progress = subscription.receive(disk, &mut self.holder, request, &bytes)?;
         if progress == Progress::Done {

@@ -15,8 +15,8 @@ const SWEEP_SHARE: usize = 16;
 pub(super) struct Names {
     values: DenseMap<Dot, Value>,
     added_since_sweep: usize,
-    /// As of when the [`spares`] were last chosen.
-    pub has_many_spares: bool,
+    /// The size of the [`spares`], when they were last chosen.
+    pub spare_bytes: usize,
 }
 
 impl Names {
@@ -75,7 +75,7 @@ impl Names {
                 chosen.push(place);
             }
         }
-        self.has_many_spares = spares::are_many(spare_bytes, used_bytes);
+        self.spare_bytes = spare_bytes;
         chosen
     }
 

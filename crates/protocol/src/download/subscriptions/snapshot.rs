@@ -30,6 +30,7 @@ pub(super) fn write(
     keeps_spares: bool,
 ) {
     archive.drop_applied(disk);
+    names.spare_bytes = 0;
     let (removed_dots, _) = encode_removed_dots(state.dead().runs(), usize::MAX);
     let (codebook, writer) = (Codebook::default(), Writer::new(vec![removed_dots]));
     let kept = names.flags(coming.brought());
@@ -63,7 +64,6 @@ pub(super) fn write(
     snapshot.flush();
     let kept = snapshot.kept;
     names.retain(|place, _, _| kept[place]);
-    names.has_many_spares &= keeps_spares;
 }
 
 struct Snapshot<'a> {

@@ -251,8 +251,11 @@ impl Subscription {
 
     pub fn request(&self) -> Request {
         let request = self.removals_request.as_ref().unwrap_or(self.download_state.request());
-        let has_spares = self.names.has_many_spares;
-        Request { slice: self.slice.cursor(self.is_replacing()), has_spares, ..request.clone() }
+        Request { slice: self.slice.cursor(self.is_replacing()), ..request.clone() }
+    }
+
+    pub fn spare_bytes(&self) -> u32 {
+        self.names.spare_bytes as u32
     }
 
     pub fn begin_sync(&mut self) {
