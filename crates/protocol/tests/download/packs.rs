@@ -337,7 +337,7 @@ fn phones_from_before_an_edge_was_wiped_share_its_packs() {
     wiped
         .raised
         .iter()
-        .for_each(|(tally, key, level)| _ = wiped.replica.raise(*tally, key, *level));
+        .for_each(|(tally, key, level)| wiped.replica.raise(*tally, key, *level));
     wiped.replica.step();
     wiped.set_pack_sizes(SMALL);
     wiped.restart(10);
