@@ -16,7 +16,11 @@ use chacha20::{
 };
 use driftwood_flow::RelationId;
 use driftwood_lattice::DotSet;
-use driftwood_wire::{Features, Limits, device::Feature};
+use driftwood_wire::{
+    Features, Limits,
+    device::{Feature, PackManifest},
+};
+use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -203,10 +207,29 @@ impl Fetch {
 }
 
 impl Manifest {
-    /// The start of an answer. The tail follows.
-    pub fn encode(&self, relation: RelationId) -> Bytes {
-        let start = postcard::to_stdvec(&(relation, Seen::Packed)).expect("it serializes");
-        wire::encode_delimited(&start, &self.to_wire())
+    /// The same without the parts that end by `step`.
+    pub fn rest_from(&self, step: u16) -> Self {
+        let mut rest = self.clone();
+        let is_had = |part: &mut PartName| part.next_step.is_some_and(|next| next <= step);
+        while let Some(part) = rest.parts.pop_front_if(is_had) {
+            rest.offset += u64::from(part.bytes);
+        }
+        rest
+    }
+
+    /// The last field of its message, which is most of it, and which many devices get alike.
+    pub fn encode_parts(&self) -> Vec<u8> {
+        let parts = self.parts.iter().map(PartName::to_wire).collect();
+        PackManifest { parts, ..PackManifest::default() }.encode_to_vec()
+    }
+
+    /// The start of an answer to a device that has `known`. The tail follows.
+    pub fn encode(&self, relation: RelationId, known: &DotSet, encoded_parts: &[u8]) -> Bytes {
+        let head = Self { also: self.also.difference(known), parts: VecDeque::new(), ..*self };
+        let head = head.to_wire().encode_to_vec();
+        // A length in postcard is the same varint as in Protocol Buffers.
+        let start = (relation, Seen::Packed, head.len() + encoded_parts.len());
+        [&postcard::to_stdvec(&start).expect("it serializes"), &head, encoded_parts].concat().into()
     }
 
     /// Reads what follows [`Seen::Packed`]: the manifest, and the tail.

@@ -334,10 +334,7 @@ fn phones_from_before_an_edge_was_wiped_share_its_packs() {
     let mut wiped = Edge::new(&pinecrest(), 9);
     wiped.merge(network.edges[0].replica.catalog());
     wiped.raised = network.edges[0].raised.clone();
-    wiped
-        .raised
-        .iter()
-        .for_each(|(tally, key, level)| wiped.replica.raise(*tally, key, *level));
+    wiped.raised.iter().for_each(|(tally, key, level)| wiped.replica.raise(*tally, key, *level));
     wiped.replica.step();
     wiped.set_pack_sizes(SMALL);
     wiped.restart(10);

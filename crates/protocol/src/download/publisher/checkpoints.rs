@@ -12,8 +12,8 @@
 use std::collections::BTreeSet;
 
 use driftwood_flow::Edition;
-use driftwood_lattice::{Dot, DotSet, Lattice};
-use foldhash::{HashMap, HashSet};
+use driftwood_lattice::{Actor, Dot, DotSet, Lattice};
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -43,6 +43,10 @@ pub(super) struct Checkpoint {
     /// Those whose first move was out of it.
     left: DotSet,
 }
+
+/// Names of values, as a word of bits for each 64 dots of an actor. That fits in a processor's cache.
+#[derive(Default)]
+pub(super) struct Absent(HashMap<(Actor, u64), u64>);
 
 impl Checkpoints {
     /// Only the one for new devices, which is never thinned.
@@ -111,17 +115,16 @@ impl Checkpoints {
 
     /// The values within the frontier of `base` that were out of the relation at some time between it
     /// and the next checkpoint. Any other that is in it now was in it all that time.
-    pub fn absent_after(&self, base: &Checkpoint) -> HashSet<Dot> {
+    pub fn absent_after(&self, base: &Checkpoint) -> Absent {
         // A value's earliest move after the base's time tells where it was until then.
-        let mut was_absent = HashMap::default();
-        for later in self.all.iter().filter(|it| it.time > base.time) {
-            let moves = later.came.iter().map(|name| (name, true));
-            for (name, has_come) in moves.chain(later.left.iter().map(|name| (name, false))) {
-                was_absent.entry(name).or_insert(has_come);
-            }
+        let mut absent = Absent::default();
+        for later in self.all.iter().rev().take_while(|it| it.time > base.time) {
+            absent.set(&later.came, true);
+            absent.set(&later.left, false);
         }
-        was_absent.retain(|_, was_absent| *was_absent);
-        was_absent.into_keys().chain(base.came.iter()).chain(base.left.iter()).collect()
+        absent.set(&base.came, true);
+        absent.set(&base.left, true);
+        absent
     }
 
     pub fn save(&mut self, disk: &mut dyn Storage) {
@@ -153,5 +156,19 @@ impl Checkpoint {
             alive(next.came.difference(&self.left).joined(&self.came)),
             alive(next.left.difference(&self.came).joined(&self.left)),
         );
+    }
+}
+
+impl Absent {
+    #[inline]
+    pub fn contains(&self, Dot { actor, seq }: Dot) -> bool {
+        self.0.get(&(actor, seq / 64)).is_some_and(|word| word >> (seq % 64) & 1 == 1)
+    }
+
+    fn set(&mut self, names: &DotSet, is_absent: bool) {
+        names.iter().for_each(|Dot { actor, seq }| {
+            let word = self.0.entry((actor, seq / 64)).or_default();
+            *word = *word & !(1 << (seq % 64)) | u64::from(is_absent) << (seq % 64);
+        });
     }
 }

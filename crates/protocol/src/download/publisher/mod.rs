@@ -9,12 +9,10 @@ mod feed;
 mod frontier;
 mod ordered_log;
 mod packs;
-mod parts;
 mod past_frontiers;
 mod removed_dots;
 mod selection;
 mod slices;
-mod tail;
 mod values;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -93,6 +91,7 @@ impl Publisher {
     /// Lets more packs be made. Call it about once a second.
     pub fn on_round(&mut self) {
         self.packer.on_round();
+        self.packs.values_mut().for_each(Packs::on_round);
     }
 
     /// Merges edits of the tables.

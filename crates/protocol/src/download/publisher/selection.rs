@@ -56,10 +56,10 @@ pub(super) fn sorted_by_group<'a>(
 }
 
 impl Feed {
-    /// Whether the records that came after `tick` take less than `bytes_max`.
-    pub fn has_less_after(&self, tick: u64, bytes_max: usize) -> bool {
+    /// Whether the rows and values that came after `tick`, and the bounds after `bounds_tick`, take less than `bytes_max`.
+    pub fn has_less_after(&self, tick: u64, bounds_tick: u64, bytes_max: usize) -> bool {
         let flat_bytes = self.rows.own_bytes_after(tick)
-            + self.bounds.own_bytes_after(tick)
+            + self.bounds.own_bytes_after(bounds_tick)
             + self.values.log.own_bytes_after(tick);
         let add = |sum: usize, value: &Entry<Stay>| {
             Some(sum + value.cargo.tail().len()).filter(|&sum| sum < bytes_max)

@@ -56,13 +56,14 @@ impl Compressor {
         Self(Box::new(CompressorOxide::new(flags)))
     }
 
-    /// A part with these `records`, each with its shape. `None` if it would expand to more than a piece may hold.
+    /// Appends a part with these `records`, each with its shape, to `out`. `None` if it would expand to more than a piece may hold.
     pub fn compress<'a>(
         &mut self,
         codebook: &Codebook,
         removed_dots: &[u8],
         records: impl Iterator<Item = (u32, [&'a [u8]; 2])> + Clone,
-    ) -> Option<Vec<u8>> {
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
         let (mut used, mut record_bytes) = (Numbers::default(), 0);
         for (shape, [own, tail]) in records.clone() {
             used.insert(shape);
@@ -81,8 +82,10 @@ impl Compressor {
         if expanded_bytes.max(planes.iter().map(Vec::len).sum()) > PART_BYTES_MAX {
             return None;
         }
-        let deflated = delimited(&self.deflate(&planes));
-        Some(Vec::from_iter([&[MARK][..], &deflated].into_iter().chain(rest)).concat())
+        out.push(MARK);
+        out.append(&mut delimited(&self.deflate(&planes)));
+        rest.into_iter().for_each(|bytes| out.extend_from_slice(bytes));
+        Some(())
     }
 
     fn deflate(&mut self, planes: &[Vec<u8>]) -> Vec<u8> {
@@ -124,7 +127,7 @@ impl<'a> Split<'a> {
             order[layout.family].push((layout.sort_key(own)?, read.len()));
             read.push((layout, own, Reader(tail)));
         }
-        order.iter_mut().for_each(|family| family.sort_by_key(|&(key, _)| key));
+        order.iter_mut().for_each(|family| family.sort_unstable_by_key(|&(key, _)| key));
 
         let (mut columns, mut rest) = (vec![Vec::new(); layouts.columns], Vec::new());
         let mut repeats = Repeats::default();
@@ -300,7 +303,8 @@ mod tests {
             }
             let records = records.iter().map(|(it, tail)| (it.shape, [&it.bytes[..], *tail]));
             let dead = encode_removed_dots(dead.runs(), usize::MAX).0;
-            let mut part = Compressor::new().compress(&codebook, &dead, records.clone()).unwrap();
+            let mut part = Vec::new();
+            Compressor::new().compress(&codebook, &dead, records.clone(), &mut part).unwrap();
             let mut writer = Writer::new(vec![dead]);
             records.for_each(|(shape, bytes)| writer.records.copy(shape, bytes));
             prop_assert_eq!(said_by(&part), said_by(&writer.finish_without_header(&codebook)));

@@ -1,7 +1,7 @@
-//! Making [packs](crate::download::pack), and choosing one for a device.
+//! Choosing a [pack](crate::download::pack) for a device, and when to make one.
 //!
 //! There is a pack for each [checkpoint](super::checkpoints) that devices are returning from. It has
-//! all that such a device lacks, as of when it was made. It is made again once its [tail](super::tail) has grown.
+//! all that such a device lacks, as of when it was made. It is made again once its [`tail`] has grown.
 //! A new or wiped edge has no old checkpoints, so its packs start from the frontiers that devices tell.
 //!
 //! Every sync waits while a pack is made, and a storm or a bulk edit calls for dozens at once. So one
@@ -11,26 +11,20 @@
 //! Cost: an answer copies a manifest. Making a pack takes a pass over the relation, and the core
 //! spends only so many bytes a second on that, whatever devices ask.
 
+mod making;
+mod parts;
+mod tail;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftwood_flow::Replica;
-use driftwood_lattice::{Dot, DotSet, Lattice};
-use foldhash::HashSet;
+use driftwood_lattice::{DotSet, Lattice};
 
-use super::{
-    answer,
-    checkpoints::Checkpoints,
-    feed::Feed,
-    frontier::Frontier,
-    parts,
-    selection::{STEPS, SelectedRecord, sorted_by_group},
-    tail::Tail,
-};
+use self::tail::Tail;
+use super::{answer, checkpoints::Checkpoints, feed::Feed};
 use crate::download::{
-    PACKS_KEPT_BYTES, PackEncoding, PackId, PackSizes, Request,
-    pack::{self, Manifest, PartName},
-    request::{Position, Resume},
+    PACKS_KEPT_BYTES, PackEncoding, PackId, PackSizes, Request, pack::Manifest, request::Resume,
 };
 
 /// A pack is made again when its tail is larger than its own size divided by this.
@@ -91,6 +85,8 @@ struct Pack {
     base: DotSet,
     /// For a device that has nothing.
     manifest: Manifest,
+    /// See [`Manifest::encode_parts`].
+    encoded_parts: Vec<u8>,
     bytes: usize,
     /// The size of the values that it leaves out, if it is lean.
     left_out_bytes: usize,
@@ -141,6 +137,10 @@ impl Packs {
         Self { checkpoints, packs: BTreeMap::new(), unsuitable: BTreeMap::new() }
     }
 
+    pub fn on_round(&mut self) {
+        self.packs.values_mut().for_each(|pack| pack.tail.on_round());
+    }
+
     /// A manifest and a tail that answer `request`, unless an ordinary piece would do better.
     pub fn answer(
         &mut self,
@@ -171,7 +171,9 @@ impl Packs {
         }
         let (now, time, gap) = (seen.len(), known.len(), packer.sizes.checkpoint_edits);
         let least_bytes = packer.sizes.least_bytes;
-        if now - time < gap || moment.is_some_and(|it| feed.has_less_after(it.had, least_bytes)) {
+        if now - time < gap
+            || moment.is_some_and(|it| feed.has_less_after(it.had, tick.unwrap_or(0), least_bytes))
+        {
             return None;
         }
         let earliest = |share: u64| time.saturating_sub(gap.max((now - time) / share));
@@ -229,110 +231,27 @@ impl Packs {
             self.packs.insert((kind, base), pack);
             chosen = Some(base);
         }
-        let pack = self.packs.get_mut(&(kind, chosen?))?;
+        Some(self.packs.get_mut(&(kind, chosen?))?.answer(request, known, source))
+    }
+}
 
-        let mut manifest = pack.manifest.clone();
-        manifest.also = manifest.also.difference(known);
-        if let Resume::Records(step) = request.resume {
-            let is_had = |part: &mut PartName| part.next_step.is_some_and(|next| next <= step);
-            while let Some(part) = manifest.parts.pop_front_if(is_had) {
-                manifest.offset += u64::from(part.bytes);
+impl Pack {
+    /// The manifest for a device that has `known`, and the tail.
+    fn answer(&mut self, request: &Request, known: &DotSet, source: Source) -> Vec<Bytes> {
+        let manifest = match request.resume {
+            Resume::Records(step) => {
+                let rest = self.manifest.rest_from(step);
+                rest.encode(request.relation, known, &rest.encode_parts())
             }
-        }
-        let mut tail = pack.tail.piece(source).to_vec();
+            _ => self.manifest.encode(request.relation, known, &self.encoded_parts),
+        };
+        let mut tail = self.tail.piece(source).to_vec();
         // A link that drops asks for small pieces, and may never last for a long tail.
         if length(&tail) > answer::stretch(request.piece_bytes as usize) {
-            tail = pack.tail.first_piece_of(request.piece_bytes, source);
+            tail = self.tail.first_piece_of(request.piece_bytes, source);
         }
-        Some([manifest.encode(request.relation)].into_iter().chain(tail).collect())
+        [manifest].into_iter().chain(tail).collect()
     }
-
-    /// Makes the pack from `time` for a device that has `known`, if it would have a useful size and can be afforded.
-    fn make(
-        &mut self,
-        (kind, time): (Kind, u64),
-        known: &DotSet,
-        spare_bytes: usize,
-        source: Source,
-        packer: &mut Packer,
-    ) -> Option<Pack> {
-        let Source { feed, run, replica } = source;
-        // Even a pack that turns out too small or too large takes a pass over the relation.
-        let pass_bytes = 8 * feed.rows.len() as u64;
-        packer.allowance_bytes = packer.allowance_bytes.checked_sub(pass_bytes)?;
-        let (seen, checkpoint) = (replica.catalog().seen(), self.checkpoints.base_of(known));
-        let (base, absent) = match self.packs.get(&(kind, time)) {
-            _ if checkpoint.time == time => {
-                (&checkpoint.frontier, self.checkpoints.absent_after(checkpoint))
-            }
-            // Without a checkpoint, devices ask by name for the old values that have come back.
-            Some(pack) if known.covers(&pack.base) => (&pack.base, HashSet::default()),
-            _ => (known, HashSet::default()),
-        };
-        let frontier = Frontier::new(base, seen, feed.codebook.actors());
-        let (records, left_out_bytes) = select(feed, &frontier, &absent, kind);
-        // A pack takes a request of its own. A lean one takes yet another, for the values that the device lacks.
-        let (size, least_bytes) = (size(&records), packer.sizes.least_bytes);
-        let is_sized = least_bytes <= if kind.is_lean { left_out_bytes } else { size }
-            && size as u64 <= BURST_BYTES / 2;
-        if !is_sized || spare_bytes < left_out_bytes {
-            let now = seen.len();
-            self.unsuitable.retain(|_, it| now < it.until);
-            let (until, spare_bytes_min) =
-                (now + 1 + (now - time) / AGE_PER_WASTE, is_sized.then_some(left_out_bytes));
-            self.unsuitable.insert((kind, time), Unsuitable { until, spare_bytes_min });
-            return None;
-        }
-        packer.allowance_bytes = packer.allowance_bytes.checked_sub(size as u64)?;
-
-        let records = sorted_by_group(&records, STEPS.into(), usize::from);
-        let (mut bytes, mut parts) =
-            parts::write(feed, &records, kind.encoding, packer.sizes.part_bytes)?;
-        // The run is random, and the content has random actors, so only who has both knows the key.
-        let mut hasher = blake3::Hasher::new_derive_key("Driftwood 2027-01-01 key of a pack");
-        let key = *hasher.update(&run.to_le_bytes()).update(&bytes).finalize().as_bytes();
-        let mut offset = 0;
-        for name in &mut parts {
-            let part = &mut bytes[offset..][..name.bytes as usize];
-            pack::apply_keystream(&key, offset as u64, part);
-            name.hash = pack::hash(part);
-            offset += part.len();
-        }
-        let id = PackId(pack::hash(&Vec::from_iter(parts.iter().flat_map(|part| part.hash))));
-        let (position, bounds) =
-            (Position { run, tick: feed.tick }, feed.bounds_digest.to_le_bytes());
-        let manifest = Manifest { id, key, also: seen.clone(), position, bounds, offset: 0, parts };
-        let (base, made_after_bytes) = (base.clone(), packer.total_bytes);
-        let tail = Tail::new(self.checkpoints.edition(), &manifest);
-        let pack = Pack { base, manifest, bytes: offset, left_out_bytes, made_after_bytes, tail };
-        packer.answers_first = ANSWERS_PER_PACK;
-        packer.total_bytes += offset as u64;
-        packer.made.push((id, bytes.into()));
-        self.packs.retain(|_, pack| packer.has_kept(pack));
-        Some(pack)
-    }
-}
-
-/// The records of a pack from `frontier`. Also the size of the values that it leaves out, if it is lean.
-fn select<'a>(
-    feed: &'a Feed,
-    frontier: &Frontier,
-    absent: &HashSet<Dot>,
-    kind: Kind,
-) -> (Vec<SelectedRecord<'a>>, usize) {
-    let mut records = Vec::new();
-    feed.select_values(&mut records, 0, |value| {
-        frontier.contains(value.newest) && absent.contains(&feed.dot(value.newest))
-    });
-    let left_out_bytes = if kind.is_lean { size(&std::mem::take(&mut records)) } else { 0 };
-    feed.select_new_values(&mut records, frontier);
-    feed.select_rows(&mut records, 0, frontier);
-    feed.select_bounds(&mut records, 0);
-    (records, left_out_bytes)
-}
-
-fn size(records: &[SelectedRecord]) -> usize {
-    records.iter().map(SelectedRecord::len).sum()
 }
 
 fn length(chunks: &[Bytes]) -> usize {

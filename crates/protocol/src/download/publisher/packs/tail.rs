@@ -10,18 +10,19 @@
 use bytes::Bytes;
 use driftwood_flow::Edition;
 
-use super::{
-    answer::{self, Needs},
-    packs::Source,
-};
+use super::Source;
 use crate::download::{
     Cursor, Request,
     format::{Section, SharedRecords, Writer},
     pack::Manifest,
+    publisher::answer::{self, Needs},
 };
 
 /// The body is selected again once the later records are larger than its size divided by this.
 const BODY_PER_LATER: usize = 4;
+
+/// A tail that no device has had for so many rounds gives its memory back.
+const IDLE_ROUNDS_MAX: u32 = 8;
 
 pub(super) struct Tail {
     /// What a device asks once it has the pack.
@@ -31,6 +32,7 @@ pub(super) struct Tail {
     /// Absent if the records did not fit in one piece.
     body: Option<SharedRecords>,
     later: Section,
+    idle_rounds: u32,
 }
 
 impl Tail {
@@ -39,11 +41,19 @@ impl Tail {
         // With its position from the start, a long frontier would be told by its digest.
         let mut request = Request::first(edition, cursor, Request::PIECE_BYTES);
         request.cursor.position = Some(*position);
-        Self { request, piece: None, body: None, later: Section::default() }
+        Self { request, piece: None, body: None, later: Section::default(), idle_rounds: 0 }
+    }
+
+    pub fn on_round(&mut self) {
+        self.idle_rounds += 1;
+        if self.idle_rounds > IDLE_ROUNDS_MAX {
+            (self.piece, self.body, self.later, self.idle_rounds) = Default::default();
+        }
     }
 
     /// The tail as of now, or its first piece of the usual size.
     pub fn piece(&mut self, source: Source) -> &[Bytes] {
+        self.idle_rounds = 0;
         let piece = match self.piece.take() {
             Some((tick, piece)) if tick == source.feed.tick => piece,
             last => self

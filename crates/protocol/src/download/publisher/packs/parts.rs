@@ -1,14 +1,14 @@
 //! Cutting the records of a pack into parts, and encoding each.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, hint::black_box};
 
 use bytes::Bytes;
 
-use super::{feed::Feed, selection::SelectedRecord};
 use crate::download::{
     PackEncoding, Request,
     format::{Codebook, Compressor, Writer},
     pack::PartName,
+    publisher::{feed::Feed, selection::SelectedRecord},
 };
 
 /// The parts, one after another and not yet encrypted, and their names but for the hashes. `records`
@@ -31,16 +31,19 @@ pub(super) fn write(
         let count =
             count_in_part(records, part_bytes.saturating_sub(removed_dots.len()), row_tenths);
         let own = records.split_off(..count).expect("they were counted");
-        let part = match &mut compressor {
+        // The records lie all over their logs. A loop that only reads them lets the misses overlap.
+        black_box(own.iter().fold(0, |all, record| all ^ record.bytes[0][0]));
+        let start = pack.len();
+        match &mut compressor {
             Some(compressor) => {
                 let own = own.iter().map(|record| (record.shape, record.bytes));
-                compressor.compress(&feed.codebook, &removed_dots, own)?
+                compressor.compress(&feed.codebook, &removed_dots, own, &mut pack)?;
             }
-            None => as_piece(&feed.codebook, removed_dots.into(), own),
-        };
-        let bytes = u32::try_from(part.len()).ok().filter(|&it| it <= Request::PIECE_BYTES_MAX)?;
+            None => pack.append(&mut as_piece(&feed.codebook, removed_dots.into(), own)),
+        }
+        let bytes =
+            u32::try_from(pack.len() - start).ok().filter(|&it| it <= Request::PIECE_BYTES_MAX)?;
         let next_step = records.first().map(|record| record.step);
-        pack.extend_from_slice(&part);
         parts.push_back(PartName { hash: [0; 16], bytes, next_step });
         if next_step.is_none() {
             return Some((pack, parts));
