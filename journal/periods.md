@@ -59,7 +59,16 @@ These are from one run of the optimized debug profile, on a crowded machine.
 | 200 | 175.6 | 336 | 182 | 103 |
 | 365 | 175.7 | 336 | 238 | 136 |
 
-Memory on day 365 is 9.7% above day 4, all of it gained by day 10. A day's gossip takes one of two values, without a trend.
+Memory on day 365 is 9.7% above day 4, all of it gained by day 10. Gossip is 31% above, but so it was on day 10.
+
+A second year, on later code and with 2,000 billing keys, printed more days. A day's gossip was about 66, 123 or 179 KB, early and late alike, so single days say little.
+
+| | Day 4 | Day 365 | Days 4 to 10, mean | Days 2 to 14, mean | Days 359 to 365, mean |
+|---|---|---|---|---|---|
+| Gossip, KB | 66 | 66 | 122 | 135 | 139 |
+| Memory, MB | 134.8 | 143.8 | 141.1 | 139.7 | 145.3 |
+
+On a machine with three runnable threads for each core, a midnight took up to 322 ms.
 Without `PARTITION BY`, and with 2,000 billing keys, day 30 takes 1,018 MB of memory and 3,480 KB of disk.
 
 ## Not done

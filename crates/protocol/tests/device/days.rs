@@ -13,6 +13,8 @@ static APP: LazyLock<Arc<App>> = LazyLock::new(|| {
           PARTITION BY (day) WITH (export = 'never');
         CREATE SET visits (day DATE, who TEXT) PARTITION BY (day) WITH (export = 'never');
         CREATE GROW ONLY SET asked (day DATE);
+        CREATE LOCAL SET seen (day DATE, who TEXT);
+        GRANT INSERT ON seen TO phone;
         CREATE VIEW report AS SELECT a.day, s.count FROM asked a
           LEFT JOIN spend s ON s.day = a.day AND s.who = 'ann';
         GRANT ALL ON spend, visits, asked, report TO phone;";
@@ -132,6 +134,19 @@ fn a_closed_day_is_null_is_on_no_disk_and_resets_no_phone() {
     for rows in edges.into_iter().chain(phone.device.holder().read(id("report"))) {
         assert_eq!(Vec::from_iter(rows.iter().map(|row| row[1].clone())), [Value::Null, 6.into()]);
     }
+}
+
+#[test]
+fn a_local_tally_outlasts_a_reset() {
+    let (mut cluster, mut phone) = (cluster(3), phone());
+    write(&mut phone, "seen", key(0, "ann"), TallyOp::Insert);
+    write(&mut phone, "spend", key(0, "ann"), TallyOp::Add(5));
+    phone.drain(&mut cluster, 0);
+    (0..3).for_each(|seat| cluster.wipe_with(seat, APP.clone()));
+    set_clocks(&mut cluster, 0..3, 0);
+    (0..3).for_each(|_| _ = phone.sync(&mut cluster, 0));
+    let level = |tally| phone.device.holder().level(id(tally), &key(0, "ann")).up;
+    assert_eq!(["spend", "seen"].map(level), [0, 1]);
 }
 
 #[test]
