@@ -33,7 +33,7 @@ pub(crate) struct Feed {
 }
 
 /// A place in one feed of one run of one edge.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Cursor {
     feed: u64,
     step: u64,

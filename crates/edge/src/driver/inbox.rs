@@ -190,6 +190,11 @@ impl Inbox {
         }
     }
 
+    /// Counts someone who shares another's [`Self::wait`] against the same limit.
+    pub fn place_to_wait(&self) -> Result<Share, Failure> {
+        self.waits.try_take(1).ok_or_else(Failure::overloaded)
+    }
+
     /// Ends the core's thread, after what is already in the inbox.
     pub fn stop(&self) {
         self.send(Event::Stop, None);

@@ -5,6 +5,8 @@
 //! gap. Each id ends in a read token, so that snapshot is no older than what the client has seen.
 //! A new version of the application that changes the relation gives a `reset` too.
 //! The stream is pulled: a client that does not read holds nothing up.
+//!
+//! Cost: streams that wait at one cursor share one look by the core, and its JSON.
 
 use std::{convert::Infallible, fmt::Display, future::ready, iter::once, sync::Arc};
 
@@ -22,12 +24,13 @@ use driftwood_protocol::{Caller, ReadToken, Refusal};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
-use super::{Service, Shared, auth, body};
+use super::{Service, Shared, auth, body, single_flight::SingleFlight};
 use crate::{
     api::{Change, ErrorBody, ErrorCode, row_to_json, split_event_id},
     budget::{Budget, Share},
     driver::{Committed, Cursor, Feed, Step, weight_bytes},
     failure::Failure,
+    readers::SMALL_REPLY_BYTES,
     tokens::Pass,
 };
 
@@ -37,6 +40,8 @@ const SNAPSHOT_ROW_BYTES: usize = 64;
 /// An event of a snapshot ends at so many rows, or with the row that takes it to so many bytes.
 const ROWS_PER_EVENT: usize = 500;
 const EVENT_BYTES: usize = 2 << 20;
+/// What an event that is kept is charged for its id, which ends in a read token.
+const EVENT_ID_BYTES: usize = 512;
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -69,6 +74,20 @@ struct Subject {
 enum Progress {
     Steps(Vec<Arc<Step>>, Share),
     Snapshot(Vec<Row>, Share),
+}
+
+type Events = Box<dyn Iterator<Item = Event> + Send>;
+
+/// What streams are waiting for, by cursor and role. A cursor names its relation and its slice.
+#[derive(Default)]
+pub(crate) struct Streams(SingleFlight<(Cursor, String), Option<Arc<SharedEvents>>>);
+
+/// A few steps, encoded once for all who waited for them.
+struct SharedEvents {
+    events: Vec<Event>,
+    /// After the last.
+    cursor: Cursor,
+    _share: Share,
 }
 
 /// Stream a relation's changes
@@ -104,24 +123,71 @@ pub(super) async fn changes(
     let first =
         service.inbox.read(move |committed| look(committed, &looked_at, cursor, &buffers)).await?;
     let rest = stream::unfold(
-        (service.clone(), subject, Some(first.cursor)),
+        (Arc::clone(&service), subject, Some(first.cursor)),
         move |(service, subject, cursor)| async move {
-            let next = wait(&service, subject.clone(), cursor?).await;
-            let cursor = next.as_ref().ok().map(|look| look.cursor);
-            Some((next, (service, subject, cursor)))
+            let (events, cursor) = next_events(&service, &subject, cursor?).await;
+            Some((events, (service, subject, cursor)))
         },
     );
 
     let refusal = auth::refusal(&service, pass);
     let stopping = service.stopping.clone().cancelled_owned();
-    let events = stream::once(ready(Ok(first)))
+    let events = stream::once(ready(events(&service, relation, Ok(first))))
         .chain(rest)
-        .flat_map(move |next| stream::iter(events(&service, relation, next)))
+        .flat_map(stream::iter)
         .take_until(stopping)
         .take_until(refusal);
     // Or nginx would hold events back until its buffer is full.
     let unbuffered = [("x-accel-buffering", "no")];
     Ok((unbuffered, Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::new())))
+}
+
+/// The events after `cursor`, and the cursor after those, unless they end the stream.
+async fn next_events(
+    service: &Arc<Service>,
+    subject: &Arc<Subject>,
+    cursor: Cursor,
+) -> (Events, Option<Cursor>) {
+    let next = match wait_with_others(service, subject, cursor).await {
+        Ok(Some(shared)) => {
+            let (count, cursor) = (shared.events.len(), shared.cursor);
+            return (Box::new((0..count).map(move |n| shared.events[n].clone())), Some(cursor));
+        }
+        Ok(None) => wait(service, subject.clone(), cursor).await,
+        Err(failure) => Err(failure),
+    };
+    let cursor = next.as_ref().ok().map(|look| look.cursor);
+    (events(service, subject.relation, next), cursor)
+}
+
+/// Waits for something after `cursor`. `None` if that is anything but a few steps, and so each
+/// stream must look for itself: an upgrade may have put two readers of one feed in different slices.
+async fn wait_with_others(
+    service: &Arc<Service>,
+    subject: &Arc<Subject>,
+    cursor: Cursor,
+) -> Result<Option<Arc<SharedEvents>>, Failure> {
+    let mut is_first = false;
+    let shared = service.streams.0.join((cursor, subject.caller.role.clone()), || {
+        is_first = true;
+        wait_for_steps(service.clone(), subject.clone(), cursor)
+    });
+    // The first one's place is taken by the wait itself.
+    let _place = (!is_first).then(|| service.inbox.place_to_wait()).transpose()?;
+    Ok(shared.await)
+}
+
+async fn wait_for_steps(
+    service: Arc<Service>,
+    subject: Arc<Subject>,
+    cursor: Cursor,
+) -> Option<Arc<SharedEvents>> {
+    let look = wait(&service, subject.clone(), cursor).await.ok()?;
+    let Progress::Steps(steps, _) = &look.progress else { return None };
+    let bytes = steps.iter().map(|step| step.weight_bytes + EVENT_ID_BYTES).sum();
+    let _share = (bytes <= SMALL_REPLY_BYTES).then(|| service.buffers.try_take(bytes))??;
+    let (cursor, events) = (look.cursor, events(&service, subject.relation, Ok(look)).collect());
+    Some(Arc::new(SharedEvents { events, cursor, _share }))
 }
 
 /// Waits for something after `cursor`.
@@ -181,11 +247,7 @@ fn look(
 }
 
 /// Lazy, so that only one event at a time is held as JSON.
-fn events(
-    service: &Service,
-    relation: RelationId,
-    next: Result<Look, Failure>,
-) -> Box<dyn Iterator<Item = Event> + Send> {
+fn events(service: &Service, relation: RelationId, next: Result<Look, Failure>) -> Events {
     let Look { progress, cursor, token, app } = match next {
         Ok(look) => look,
         Err(failure) => {

@@ -24,6 +24,7 @@ mod read;
 mod retry_slots;
 mod sealing;
 mod search;
+mod single_flight;
 mod survey;
 mod threshold;
 mod visitor;
@@ -44,6 +45,7 @@ use axum::{
     response::Response,
 };
 pub(crate) use backup::Snapshots;
+pub(crate) use changes::Streams;
 pub(crate) use cipher::Cipher;
 use driftwood_flow::RelationId;
 use driftwood_protocol::{Caller, Charter, EdgeId, Refusal, Version, device::DeviceError};
@@ -95,6 +97,7 @@ pub(crate) struct Service {
     pub large_bursts: Budget,
     pub admission_control: AdmissionControl,
     pub retry_slots: RetrySlots,
+    pub streams: Streams,
     pub surveyor: Surveyor,
     pub snapshots: Arc<tokio::sync::Mutex<Snapshots>>,
     pub packs: Arc<Packs>,

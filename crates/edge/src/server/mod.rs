@@ -121,6 +121,7 @@ impl Server {
             large_bursts: Budget::new(LARGE_BURSTS_BYTES),
             retry_slots: RetrySlots::new(Instant::now()),
             snapshots: http::Snapshots::of(data.clone()),
+            streams: http::Streams::default(),
             surveyor: Surveyor::new(keyring.clone()),
             network,
             packs: packs.clone(),
