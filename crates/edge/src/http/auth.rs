@@ -3,7 +3,7 @@
 use axum::{
     Extension,
     extract::{Request, State},
-    http::header::AUTHORIZATION,
+    http::{HeaderMap, header::AUTHORIZATION},
     middleware::Next,
     response::Response,
 };
@@ -11,7 +11,7 @@ use driftwood_flow::Claims;
 use driftwood_protocol::Caller;
 use tokio::time::sleep;
 
-use super::{Service, Shared, visitor::Visitor};
+use super::{Pinned, Service, Shared, visitor::Visitor};
 use crate::{
     api::{ErrorCode, JsonRow},
     budget::Charges,
@@ -39,12 +39,26 @@ pub(super) async fn require_token(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
+    let (pass, charges) =
+        admit(&service, &visitor, request.uri().path(), request.headers()).await?;
+    request.extensions_mut().insert(pass.caller());
+    request.extensions_mut().insert(pass);
+    Ok(charges.apply_to(next.run(request)).await)
+}
+
+/// Judges a request's token. Its handler must run under the charges.
+pub(super) async fn admit(
+    service: &Pinned,
+    visitor: &Visitor,
+    path: &str,
+    headers: &HeaderMap,
+) -> Result<(Pass, Charges), Failure> {
     let unauthorized = |message: &str| Failure::new(ErrorCode::Unauthorized, message);
-    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let (_, token) = (header.and_then(|header| header.split_once(' ')))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .ok_or_else(|| unauthorized("send a token, as `Authorization: Bearer TOKEN`"))?;
-    let pass = verify(&service, &visitor, token).await;
+    let pass = verify(service, visitor, token).await;
     let pass = pass.map_err(|error| unauthorized(&error.to_string()))?;
     let claims = &pass.claims;
     let is_trusted = is_operator(&claims.role)
@@ -52,12 +66,10 @@ pub(super) async fn require_token(
         || service.app.may_export(&claims.role);
     let charges = Charges::default();
     charges.add(visitor.admit((!is_trusted).then_some(&claims.sub))?);
-    if !ROUTES_WITHOUT_SEAL.contains(&request.uri().path()) {
+    if !ROUTES_WITHOUT_SEAL.contains(&path) {
         service.check_seal_key()?;
     }
-    request.extensions_mut().insert(pass.caller());
-    request.extensions_mut().insert(pass);
-    Ok(charges.apply_to(next.run(request)).await)
+    Ok((pass, charges))
 }
 
 /// An issuer may sign with a new key at any time, so a key that is not known is asked for.

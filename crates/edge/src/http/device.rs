@@ -30,6 +30,8 @@ use crate::{
     tokens::Pass,
 };
 
+pub(super) const SYNC_ROUTE: &str = "/v1/device/sync";
+
 /// Enough for a device to find a live edge, however large the cluster is.
 const SERVING_LISTED_MAX: usize = 16;
 const RETIRED_LISTED_MAX: usize = 256;

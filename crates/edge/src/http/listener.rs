@@ -5,22 +5,17 @@
 
 use std::{future, io, pin::pin, sync::Arc, time::Duration};
 
-use axum::Router;
-use hyper::{
-    server::conn::http1,
-    service::{Service as _, service_fn},
-};
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    service::TowerToHyperService,
-};
+use axum::{Router, body::Body};
+use futures_util::FutureExt;
+use hyper::{server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::server::TlsStream;
 
 use super::{
     BUFFERS_BYTES, Service,
     admission_control::{Line, Turn},
-    plain, router,
+    plain, respond, router,
     visitor::{Subjects, Visitor},
 };
 use crate::{
@@ -150,7 +145,7 @@ async fn serve(
     stream: TcpStream,
     local: &Local,
     guest: &Guest,
-    service: &Service,
+    service: &Arc<Service>,
 ) -> io::Result<()> {
     let mut first = [0];
     let peeked = within(HANDSHAKE_LIMIT, stream.peek(&mut first));
@@ -165,15 +160,15 @@ async fn serve(
     let turn = service.admission_control.pass(&local.line, &service.inbox).await;
     let turn = turn.inspect_err(|_| _ = service.metrics.turned_away_connections.inc())?;
     // Boxed, so that the thousands who may wait for admission are small.
-    Box::pin(converse(stream, local.router.clone(), turn, guest, service)).await
+    Box::pin(converse(stream, &local.router, turn, guest, service)).await
 }
 
 async fn converse(
     stream: TcpStream,
-    router: Router,
+    router: &Router,
     turn: Turn,
     guest: &Guest,
-    service: &Service,
+    service: &Arc<Service>,
 ) -> io::Result<()> {
     let socket = guest.socket(stream, service);
     let tls = service.keyring.keys().tls.clone();
@@ -204,16 +199,14 @@ enum Ending {
 
 async fn answer_requests(
     stream: &mut TlsStream<Socket>,
-    router: Router,
+    router: &Router,
     turn: Turn,
     guest: &Guest,
-    service: &Service,
+    service: &Arc<Service>,
 ) -> hyper::Result<Ending> {
-    let (router, visitor) = (TowerToHyperService::new(router), guest.visitor.clone());
-    let handle = service_fn(move |mut request: hyper::Request<_>| {
-        request.extensions_mut().insert(visitor.clone());
-        request.extensions_mut().insert(turn);
-        router.call(request)
+    // Boxed, so that a connection holds a handler's memory only while it has a request.
+    let handle = service_fn(|request: hyper::Request<_>| {
+        respond(router, service, &guest.visitor, turn, request.map(Body::new)).boxed()
     });
     let mut connection = pin!(
         http1::Builder::new()

@@ -1,7 +1,7 @@
 //! The HTTPS API. Handlers check and convert; the core's thread does the rest.
 //!
 //! Closed by default: every route but the two probes, packs and the console's files lies behind
-//! [`auth::require_token`], and the OpenAPI document is made from the same table as the router.
+//! [`auth::admit`], and the OpenAPI document is made from the same table as the router.
 
 mod administer;
 mod admission_control;
@@ -32,23 +32,31 @@ mod webhooks;
 mod write;
 
 use std::{
+    convert::Infallible,
     sync::{Arc, atomic::AtomicBool},
     time::Instant,
 };
 
 pub(crate) use admission_control::AdmissionControl;
+use admission_control::Turn;
 use axum::{
-    Router,
-    extract::{MatchedPath, Request, State},
-    http::{HeaderValue, header::CONNECTION},
+    Extension, Router,
+    extract::{FromRef, MatchedPath, Request, State},
+    http::{
+        HeaderValue, Method,
+        header::{CONNECTION, ORIGIN},
+    },
     middleware::{Next, from_fn_with_state},
-    response::Response,
+    response::{IntoResponse, Response},
 };
 pub(crate) use backup::Snapshots;
 pub(crate) use changes::Streams;
 pub(crate) use cipher::Cipher;
 use driftwood_flow::RelationId;
 use driftwood_protocol::{Caller, Charter, EdgeId, Refusal, Version, device::DeviceError};
+use futures_util::FutureExt;
+use hyper::service::Service as _;
+use hyper_util::service::TowerToHyperService;
 pub(crate) use listener::accept_clients;
 pub(crate) use origins::allow_origins;
 use pinned::Pinned;
@@ -62,6 +70,7 @@ use utoipa::openapi::{
     security::{HttpAuthScheme, HttpBuilder, SecurityScheme},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
+use visitor::Visitor;
 
 use crate::{
     api::{Change, ErrorBody, ErrorCode},
@@ -169,7 +178,7 @@ fn router(service: Arc<Service>) -> Router {
             ErrorCode::MethodNotAllowed,
             "this route takes another method; see /v1/openapi.json",
         ))
-        .layer(from_fn_with_state(service.clone(), conclude))
+        .layer(from_fn_with_state(service.clone(), conclude_any))
         .with_state(service.clone());
     match service.origins.clone() {
         Some(origins) => router.layer(origins),
@@ -177,18 +186,59 @@ fn router(service: Arc<Service>) -> Router {
     }
 }
 
-/// What follows every request. It is one layer, since each is cloned and boxed for every request.
-async fn conclude(State(service): State<Arc<Service>>, request: Request, next: Next) -> Response {
-    let (began, route) = (Instant::now(), request.extensions().get::<MatchedPath>().cloned());
+/// Answers one request. A sync skips the router, whose layers are each cloned and boxed for every
+/// request, unless it is from a web page. It still takes both of their steps.
+async fn respond(
+    router: &Router,
+    service: &Arc<Service>,
+    visitor: &Visitor,
+    turn: Turn,
+    mut request: Request,
+) -> Result<Response, Infallible> {
+    let is_sync = request.method() == Method::POST && request.uri().path() == device::SYNC_ROUTE;
+    if !is_sync || request.headers().contains_key(ORIGIN) {
+        request.extensions_mut().insert(visitor.clone());
+        request.extensions_mut().insert(turn);
+        return TowerToHyperService::new(router.clone()).call(request).await;
+    }
+    let sync = async |request: Request| {
+        let (service, (head, body)) = (Pinned::from_ref(service), request.into_parts());
+        let (pass, charges) =
+            auth::admit(&service, visitor, head.uri.path(), &head.headers).await?;
+        let caller = Extension(pass.caller());
+        let sync = device::sync(State(service), caller, Extension(turn), head.headers, body);
+        charges.apply_to(sync).await
+    };
+    let handle = |request| sync(request).map(IntoResponse::into_response);
+    Ok(conclude(service, device::SYNC_ROUTE, request, handle).await)
+}
+
+async fn conclude_any(
+    State(service): State<Arc<Service>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let route = request.extensions().get::<MatchedPath>().cloned();
+    let route = route.as_ref().map_or("other", MatchedPath::as_str);
+    conclude(&service, route, request, |request| next.run(request)).await
+}
+
+/// Runs `handle`, and then what follows every request.
+async fn conclude<Handling: Future<Output = Response>>(
+    service: &Service,
+    route: &str,
+    request: Request,
+    handle: impl FnOnce(Request) -> Handling,
+) -> Response {
+    let began = Instant::now();
     let has_body = !hyper::body::Body::is_end_stream(request.body());
-    let mut response = next.run(request).await;
+    let mut response = handle(request).await;
     let status = response.status().as_u16();
     // These refusals may leave a body unread, which ends the connection. A client that is not told
     // would send its next request into it.
     if has_body && matches!(status, 401 | 404 | 405 | 408 | 413 | 429) {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
-    let route = route.as_ref().map_or("other", MatchedPath::as_str);
     service.metrics.count_request(route, status, began.elapsed());
     response
 }
