@@ -99,3 +99,20 @@ fn a_stream_does_not_resume_at_an_edge_that_is_behind_what_it_has_shown() {
     cluster.await_agreement();
     assert_eq!(snapshot(&mut cluster.operator(1).stream("contracts", Some(&cursor))).0.len(), 1);
 }
+
+#[test]
+fn streams_that_wait_together_each_get_every_change_whoever_leaves() {
+    let cluster = Cluster::start(PINECREST, 1);
+    let client = cluster.operator(0);
+    client.write([contract(1)]);
+    let mut streams = Vec::from_iter((0..80).map(|_| client.stream("ads", None)));
+    streams.iter_mut().for_each(|events| drop(snapshot(events)));
+    for id in 1..=10 {
+        // The first of these began the wait that the others share.
+        streams.drain(..5);
+        client.write([campaign(id, 5)]);
+        for events in &mut streams {
+            assert_eq!(events.next().unwrap().2, json!({"removed": [], "added": [ad(id)]}));
+        }
+    }
+}
