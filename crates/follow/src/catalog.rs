@@ -57,7 +57,16 @@ impl Catalog {
     }
 
     pub fn read(&self, database: &mut Client) -> Result<Vec<Published>> {
-        Ok(database.query(&self.query, &[&self.publication])?.iter().map(published).collect())
+        let tables = database.query(&self.query, &[&self.publication])?;
+        for table in &tables {
+            ensure!(
+                !table.get::<_, bool>("has_unlogged_part"),
+                "table {} has an unlogged or foreign partition, whose changes PostgreSQL does not \
+                 publish; detach it, or run ALTER TABLE … SET LOGGED",
+                table.get::<_, &str>("tablename")
+            );
+        }
+        Ok(tables.iter().map(published).collect())
     }
 }
 

@@ -1,6 +1,6 @@
 -- The tables of the publication $1. A catalog row's xmin changes whenever the row does.
 SELECT c.oid, t.schemaname::text, t.tablename::text, t.rowfilter, c.relkind = 'p' AS is_partitioned,
-    columns.names, columns.types, columns.outputs,
+    columns.names, columns.types, columns.outputs, tree.has_unlogged_part,
     ARRAY(
         SELECT a.attname::text
         FROM pg_index i
@@ -29,7 +29,8 @@ JOIN pg_namespace n ON n.nspname = t.schemaname
 JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename,
 LATERAL (
     SELECT array_agg(part.oid ORDER BY part.oid) AS oids,
-        array_agg(part.xmin::text ORDER BY part.oid) AS versions
+        array_agg(part.xmin::text ORDER BY part.oid) AS versions,
+        coalesce(bool_or(part.relpersistence <> 'p' OR part.relkind = 'f'), false) AS has_unlogged_part
     FROM pg_class part
     WHERE part.oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid)))
 ) tree,

@@ -85,6 +85,13 @@ impl RedoLog {
         Ok((Self { folder, file, file_bytes, end, base, record: Vec::new() }, replay))
     }
 
+    /// The base of the first record in `folder`, if there is one. The database had synced that commit.
+    pub(crate) fn base_in(folder: &Path) -> Option<u128> {
+        let mut start = [0; FRAME_BYTES + size_of::<u128>()];
+        File::open(folder.join(FILE_NAME)).ok()?.read_exact(&mut start).ok()?;
+        Some(u128::from_le_bytes(*start.last_chunk()?)).filter(|&base| base != 0)
+    }
+
     /// Makes `writes` durable as the commit `id`. Says whether there was room for them.
     pub(crate) fn append(&mut self, id: u128, writes: &Held) -> Result<bool, StoreError> {
         let Some(base) = self.base else { return Ok(false) };

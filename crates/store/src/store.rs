@@ -116,7 +116,9 @@ impl Store {
             return Err(newer);
         }
         let witness = Witness::open(&options.witness_folder, &folder, seat)?;
-        let tail = log::tail(&folder, &witness.readings())?;
+        let synced_ids =
+            Vec::from_iter(witness.readings().into_iter().chain(RedoLog::base_in(&folder)));
+        let tail = log::tail(&folder, &synced_ids)?;
         if tail.has_synced_commit {
             return Err(StoreError::DamagedLog);
         }

@@ -68,8 +68,8 @@ fn shortfall(report: &SyncReport) -> Option<&'static str> {
             "the cluster has refused some writes; `undelivered` lists them, and `discard` lets go of them",
         ),
         (false, _) if report.waiting > 0 => Some(
-            "the cluster does not take some writes yet, as when it lacks this device's SQL file; \
-             `undelivered` lists them",
+            "the cluster does not take some writes yet, as when it lacks this device's SQL file, \
+             or has just been given a policy; `undelivered` lists them",
         ),
         (false, _) if report.in_doubt > 0 => Some(
             "the writes are not safe, and some are in doubt, as their ledger lost all its disks; \

@@ -87,7 +87,16 @@ pub fn run(options: &Options, connection: &Connection) -> Result<()> {
 }
 
 fn export(options: &Options, connection: &Connection) -> Result<()> {
-    let source = first_source(connection)?;
+    let is_away = |it: &anyhow::Error| matches!(it.downcast_ref(), Some(Error::Unreachable { .. }));
+    let source = loop {
+        match first_source(connection) {
+            Err(error) if is_away(&error) && !options.once => {
+                eprintln!("The cluster cannot be reached, and is tried again: {error:#}");
+                std::thread::sleep(PAUSE);
+            }
+            source => break source?,
+        }
+    };
     let has_exports = |sql: &String| App::from_sql(sql).map_or(true, |app| app.has_exports());
     anyhow::ensure!(
         source.files.iter().any(has_exports),

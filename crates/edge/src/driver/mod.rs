@@ -166,6 +166,11 @@ impl Driver {
             self.shell.events.is_catching_up.store(self.edge.is_catching_up(), Ordering::Relaxed);
             self.serve_reads();
             if flow.is_break() {
+                if self.shell.disk.has_logged() {
+                    tracing::warn!(
+                        "the latest writes are in driftwood.redo; keep the whole folder"
+                    );
+                }
                 return Ok(());
             }
             if self.shell.outage.try_to_end(&mut self.shell.disk) {

@@ -29,13 +29,13 @@ const BACKOFF_MAX: Duration = Duration::from_secs(30);
 pub(super) async fn deliver(hook: &Hook, rank: usize) -> Result<Infallible, QueueError> {
     let receiver = Receiver::new(hook.webhook.clone());
     let (mut idle_at, mut told_at, mut backoff) = (Instant::now(), Instant::now(), Duration::ZERO);
-    let mut told = 0;
+    let (mut told, mut has_failed) = (0, false);
     loop {
         // A receiver that is failing gets one request at a time.
         let count = if backoff.is_zero() { REQUESTS_AT_ONCE } else { 1 };
-        let waiting = hook.with_queue(move |queue| queue.next(count)).await?;
+        let waiting = hook.with_queue(move |queue| queue.next(count, has_failed)).await?;
         if waiting.is_empty() {
-            (idle_at, backoff) = (Instant::now(), Duration::ZERO);
+            (idle_at, backoff, has_failed) = (Instant::now(), Duration::ZERO, false);
         }
         if told != hook.told.load(Relaxed) {
             (told, told_at) = (hook.told.load(Relaxed), Instant::now());
@@ -46,11 +46,14 @@ pub(super) async fn deliver(hook: &Hook, rank: usize) -> Result<Infallible, Queu
         let due = waiting.into_iter().filter(|it| has_turn && (it.position <= told || is_alone));
         let due = Vec::from_iter(due.map(|it| it.event));
         if due.is_empty() {
+            // The newest may never be due, if events come without a pause.
+            has_failed = false;
             sleep(POLL).await;
         } else if attempt(hook, &receiver, due).await? {
             *lock(&hook.delivered_at) = Some(Instant::now());
             backoff = Duration::ZERO;
         } else {
+            has_failed = true;
             backoff = (backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
             sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
         }

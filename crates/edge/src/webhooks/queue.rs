@@ -130,12 +130,19 @@ impl Queue {
     }
 
     /// The events to try next. Those that have failed least come first, so one that the receiver
-    /// always refuses holds up no other.
-    pub fn next(&self, count: u32) -> Result<Vec<Waiting>> {
-        let mut select = self.database.prepare_cached(
-            "SELECT position, key, body FROM events WHERE body IS NOT NULL
-             ORDER BY failures, position LIMIT ?",
-        )?;
+    /// always refuses holds up no other. If it `has_failed`, the newest of those do, since it may refuse many.
+    pub fn next(&self, count: u32, has_failed: bool) -> Result<Vec<Waiting>> {
+        let order = match has_failed {
+            true => {
+                "AND failures = (SELECT min(failures) FROM events WHERE body IS NOT NULL)
+                 ORDER BY position DESC"
+            }
+            false => "ORDER BY failures, position",
+        };
+        let sql = format!(
+            "SELECT position, key, body FROM events WHERE body IS NOT NULL {order} LIMIT ?"
+        );
+        let mut select = self.database.prepare_cached(&sql)?;
         let waiting = select.query_and_then([count], |row| {
             Ok(Waiting { position: row.get(0)?, event: self.check(row.get(1)?, row.get(2)?)? })
         })?;
@@ -284,7 +291,7 @@ mod tests {
     }
 
     fn bodies(queue: &Queue) -> Vec<String> {
-        queue.next(100).unwrap().into_iter().map(|it| it.event.body).collect()
+        queue.next(100, false).unwrap().into_iter().map(|it| it.event.body).collect()
     }
 
     #[test]
@@ -317,6 +324,14 @@ mod tests {
     }
 
     #[test]
+    fn a_new_event_does_not_wait_behind_many_that_the_receiver_refuses() {
+        let (_data, mut queue) = queue();
+        queue.enter(["bad", "worse", "worst", "good"].map(event).into_iter(), 0).unwrap();
+        queue.settle(&[], &[event("bad").key], 0).unwrap();
+        assert_eq!(queue.next(1, true).unwrap()[0].event.body, "good");
+    }
+
+    #[test]
     fn a_delivery_wins_a_merge_in_either_order() {
         let waiting = WebhookOffer { waiting: vec!["a".into()], ..Default::default() };
         let delivered = WebhookOffer { delivered: vec![event("a").key], ..Default::default() };
@@ -333,7 +348,7 @@ mod tests {
         let (_data, mut queue) = queue();
         queue.enter(once(event("a")), 0).unwrap();
         queue.database.execute("UPDATE events SET body = 'b'", []).unwrap();
-        assert!(queue.next(1).is_err_and(|it| it.is_damage()));
+        assert!(queue.next(1, false).is_err_and(|it| it.is_damage()));
         assert!(queue.news_after(0).is_err_and(|it| it.is_damage()));
     }
 }

@@ -88,8 +88,19 @@ impl Draft {
             let advice = "export a GROW ONLY SET, or copy this one with `driftwood export NAME`";
             return Err(refuse(name, ("has removals, which the export does not follow", advice)));
         }
-        if name.to_ascii_lowercase().starts_with("driftwood_") && export != Export::Never {
-            let problem = "starts as the export's own tables do";
+        let system_columns = ["tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"];
+        if export != Export::Never && columns.iter().any(|it| system_columns.contains(&&*it.name)) {
+            let problem =
+                "has a column that is named as one of PostgreSQL's own, such as xmin or ctid";
+            return Err(refuse(
+                name,
+                (problem, "rename it, so that the export can make its table"),
+            ));
+        }
+        let is_reserved = |start| name.to_ascii_lowercase().starts_with(start);
+        if ["driftwood_", "pg_", "sqlite_"].into_iter().any(is_reserved) && export != Export::Never
+        {
+            let problem = "starts as the export's own tables do, or its database's";
             return Err(refuse(name, (problem, "give it another name")));
         }
         let key_len = columns.len().saturating_sub(usize::from(!kind.is_set()));

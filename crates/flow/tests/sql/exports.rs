@@ -35,6 +35,11 @@ fn mistakes_are_refused_with_the_reason() {
         ("CREATE TABLE t (id BIGINT PRIMARY KEY) WITH (export = 'also')".into(), "is no tally"),
         ("CREATE SET s (id BIGINT) WITH (export = 'also')".into(), "has removals"),
         (only("").replace("bills", "driftwood_export"), "the export's own tables"),
+        (only("").replace("bills", "pg_stats"), "its database's"),
+        (
+            "CREATE TABLE t (xmin BIGINT PRIMARY KEY, n COUNTER) WITH (export = 'only')".into(),
+            "PostgreSQL's own",
+        ),
     ] {
         let error = App::from_sql(&sql).unwrap_err().to_string();
         assert!(error.contains(reason), "{sql}: {error}");

@@ -201,6 +201,7 @@ fn a_phone_keeps_what_only_edges_that_are_away_have() -> Result<()> {
         world.run_for(2000)?;
     }
     assert_eq!(world.status(A).resets_await, [], "a repair has the phone check what it holds");
+    assert!(world.phones[0].folder.reading.has_tracer(1));
     // A lost disk does.
     world.wipe(D);
     for _ in 0..10 {

@@ -84,11 +84,16 @@ fn a_phone_waits_within_its_sync_for_the_report_of_an_early_total() -> Result<()
 fn an_early_total_holds_up_no_add_to_another_key() -> Result<()> {
     let (mut world, ..) = with_a_total_ahead_of_its_report()?;
     world.add_and_sync_briefly(3, A, 1)?;
-    world.write_on_phone(1, (relation("impressions"), 1, TallyOp::Add(1)))?;
-    world.sync(1, A)?;
-    world.run_for(200)?;
-    let device = &world.phones[1].device;
-    assert!(device.stage(WriteId(device.status().saved)) >= Stage::Safe);
+    // After the pause, A suspects the total.
+    for pause_ms in [0, 8000] {
+        world.run_for(pause_ms)?;
+        world.write_on_phone(1, (relation("impressions"), 1, TallyOp::Add(1)))?;
+        world.sync(1, A)?;
+        world.run_for(200)?;
+        let device = &world.phones[1].device;
+        assert!(device.stage(WriteId(device.status().saved)) >= Stage::Safe);
+    }
+    assert_eq!(world.add_and_visit(1, &[A])?, Stage::Saved);
     Ok(())
 }
 

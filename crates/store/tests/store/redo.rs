@@ -138,3 +138,16 @@ fn a_store_that_is_no_longer_busy_has_everything_in_its_database() {
     let mut store = machine.open("edge");
     assert!(store.start().vouched && contents(&mut store, &[]).len() == 4);
 }
+
+#[test]
+fn damage_to_the_commit_under_the_log_is_reported_though_the_witness_is_gone() {
+    let machine = Machine::new();
+    let _open = with_three_records(&machine);
+    machine.copy("edge", "after a power cut");
+    let path = machine.path("after a power cut").join("driftwood.db-wal");
+    let mut bytes = fs::read(&path).unwrap();
+    let middle_of_last_page = bytes.len() - BLOCK / 2;
+    bytes[middle_of_last_page] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert!(matches!(machine.try_open("after a power cut"), Err(StoreError::DamagedLog)));
+}

@@ -86,6 +86,12 @@ fn what_does_not_fit_is_named_and_nothing_is_deleted() {
         ("t (id INT PRIMARY KEY)", "the application needs column price"),
         ("t (id INT PRIMARY KEY, price REAL)", "column price is real in PostgreSQL, and NUMERIC"),
         ("t (id INT PRIMARY KEY, price NUMERIC, note TEXT)", "the application has no column note"),
+        (
+            "t (id INT PRIMARY KEY, price NUMERIC) PARTITION BY LIST (id);
+             CREATE UNLOGGED TABLE rest PARTITION OF t DEFAULT;
+             ALTER PUBLICATION catalog SET (publish_via_partition_root)",
+            "table t has an unlogged or foreign partition",
+        ),
         (&holding("NULL"), "table t, key (7), column price does not fit: it is null"),
         (&holding("'NaN'"), "table t, key (7), column price does not fit: NaN"),
         (&holding("1.234"), "table t, key (7) does not fit: column price"),
