@@ -15,7 +15,7 @@ use std::{
 
 use driftwood_protocol::EdgeId;
 
-const GAP: Duration = Duration::from_millis(36);
+const GAP: Duration = Duration::from_millis(20);
 /// So many gain little by waiting for more.
 pub(super) const FULL_GROUP_SYNCS: usize = 32;
 /// How many turns may follow one another at once, after a quiet time.
