@@ -175,10 +175,8 @@ impl Lag {
 
     /// Since when it has been running late, or has lacked writes that a peer still offers.
     pub fn late_since(&self, now: Millis) -> Option<Millis> {
-        self.offered(now)
-            .chain(self.lacked(now))
-            .chain((now < self.behind_until).then_some(self.late_since))
-            .min()
+        let own = (now < self.behind_until).then_some(self.late_since);
+        self.offered(now).chain(self.lacked(now)).chain(own).min()
     }
 
     /// Whether a peer that still speaks has had, for longer than a read may lag, a write that this edge lacks.

@@ -148,7 +148,7 @@ impl Subscriptions {
         for (place, level) in self.each.values_mut().flat_map(Subscription::take_erased) {
             self.erased.entry(place).or_default().merge(&level);
         }
-        for subscription in self.each.values().filter(|_| !self.erased.is_empty()) {
+        for subscription in self.each.values_mut().filter(|_| !self.erased.is_empty()) {
             subscription.keep_levels(disk, &mut self.holder, &self.erased);
         }
     }

@@ -210,3 +210,26 @@ fn a_new_file_slices_a_view_that_phones_hold_whole_and_another_undoes_that() {
         assert_eq!(player.stores(&payload(3)), count > 0);
     }
 }
+
+#[test]
+fn an_erased_slice_of_a_tally_is_erased_again_after_its_token_has_come_back_for_a_moment() {
+    let sql = "CREATE TABLE impressions (campaign BIGINT PRIMARY KEY, count COUNTER);
+        CREATE VIEW own AS SELECT campaign, count FROM impressions WHERE campaign = ANY(auth.jwt()->'games');
+        GRANT SELECT ON own TO phone;
+        GRANT INSERT ON impressions TO phone;
+        GRANT ALL ON impressions TO operator;";
+    let app = std::sync::Arc::new(driftwood_flow::App::from_sql(sql).unwrap());
+    let mut cluster = Cluster::running(app.clone(), 3, Tuning::default());
+    cluster.count_at(0, 1, 50);
+    cluster.run(2000);
+    let phone = super::Phone::built_with(app.clone(), "p", "phone");
+    let mut player = Player { phone, replies: Vec::new() };
+    player.phone.device.subscribe(&mut player.phone.disk, app.find("own").unwrap()).unwrap();
+    for games in [&["1"][..], &["2"], &["1", "2"]] {
+        games.iter().for_each(|game| player.switch_to(&[game]));
+        assert!(player.sync(&mut cluster, 0).current);
+        assert!(games != ["1"] || player.count(1) == 50);
+    }
+    player.update(app);
+    assert_eq!(player.count(1), 0);
+}

@@ -23,6 +23,9 @@ use crate::{
     migration::old_overlay::OldOverlay,
 };
 
+/// An id that no claims have.
+const MIXED_SLICES: u64 = u64::MAX;
+
 impl Subscription {
     /// Fetches the slice of `claims` from now on. The old one shows until the new one is whole.
     pub fn set_claims(&mut self, disk: &mut dyn Storage, claims: &Claims) {
@@ -55,9 +58,13 @@ impl Subscription {
     }
 
     /// Stores those of the `erased` levels that its rows depend on, and that its own bounds do not reach.
-    pub fn keep_levels(&self, disk: &mut dyn Storage, holder: &mut Holder, erased: &Levels) {
+    pub fn keep_levels(&mut self, disk: &mut dyn Storage, holder: &mut Holder, erased: &Levels) {
         let (keys, mut levels) = (self.keys_read(holder), erased.clone());
         levels.retain(|place, _| keys.contains(place));
+        if !levels.is_empty() && self.shows_earlier_slice() {
+            // The disk now has parts of two slices. Whichever is fetched next must erase the other.
+            self.slice.set_ids(disk, SliceIds { held: Some(MIXED_SLICES), ..self.slice.ids });
+        }
         self.store_levels(disk, holder, levels);
     }
 
