@@ -166,10 +166,10 @@ impl Replica {
     pub fn raise_counts(
         &mut self,
         tally: RelationId,
-        counts: impl IntoIterator<Item = (u32, u64)>,
+        counts: impl IntoIterator<Item = (u32, u64), IntoIter: Clone>,
     ) {
         let mut counts = counts.into_iter();
-        self.derived.tallies.warm(tally, counts.size_hint().0);
+        self.derived.tallies.prefetch(tally, counts.clone().map(|(key, _)| key));
         while let Some((key, up)) = self.derived.tallies.raise_while_quiet(tally, &mut counts) {
             self.raise(tally, &i64::from(key).into(), Level { up, down: 0 });
         }

@@ -2,7 +2,7 @@
 
 use driftwood_flow::{App, Key, Physical, RelationId, TallyKind, Value};
 use driftwood_lattice::Lane;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// One number of one key of one tally.
@@ -64,6 +64,40 @@ pub(crate) enum Keys {
 }
 
 impl CellList {
+    /// Reads a list from the front of `bytes`, as postcard would. Nearly all of a batch's gaps are one
+    /// byte each, and this takes those several times as fast.
+    pub fn take_from(bytes: &mut &[u8]) -> Option<Self> {
+        fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+            let value;
+            (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+            Some(value)
+        }
+        let mut groups = Vec::new();
+        for _ in 0..take::<usize>(bytes)? {
+            let mut rest = *bytes;
+            // The variant `Keys::Ints` has the number 0.
+            let (tally, lane, 0_u32, len) = take::<(_, _, _, usize)>(&mut rest)? else {
+                groups.push(take(bytes)?);
+                continue;
+            };
+            let (mut keys, mut key) = (Vec::with_capacity(len.min(rest.len())), 0_i64);
+            while keys.len() < len {
+                let short = rest.iter().take(len - keys.len()).take_while(|&&it| it < 0x80).count();
+                let mut next = |gap: u64| {
+                    key = key.wrapping_add(gap.cast_signed());
+                    key
+                };
+                match rest.split_off(..short)? {
+                    [] => keys.push(next(take(&mut rest)?)),
+                    gaps => keys.extend(gaps.iter().map(|&gap| next(gap.into()))),
+                }
+            }
+            groups.push(Group { tally, lane, keys: Keys::Ints(keys) });
+            *bytes = rest;
+        }
+        Some(Self(groups))
+    }
+
     pub fn groups(&self) -> &[Group] {
         &self.0
     }
@@ -131,5 +165,32 @@ mod gaps {
             key
         };
         Ok(Vec::deserialize(deserializer)?.into_iter().map(next).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_list_is_read_as_postcard_reads_it_even_if_damaged(
+            keys in vec((0..400_i64, 0..12_u32), 0..40),
+            damage in vec((any::<prop::sample::Index>(), any::<u8>()), 0..2),
+        ) {
+            let (mut list, mut last) = (CellList::default(), 0);
+            for (gap, kind) in keys {
+                last += if kind == 1 { -gap } else { gap };
+                let key = if kind == 0 { "text".into() } else { last.into() };
+                list.push(&Cell { tally: RelationId(7), lane: Lane::Up, key });
+            }
+            let mut bytes = postcard::to_stdvec(&(list, 9_u8)).unwrap();
+            damage.into_iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = byte);
+            let mut rest = &bytes[..];
+            let read = CellList::take_from(&mut rest).map(|list| (list, rest));
+            prop_assert_eq!(read, postcard::take_from_bytes(&bytes).ok());
+        }
     }
 }

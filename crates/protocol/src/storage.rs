@@ -103,7 +103,8 @@ pub(crate) enum Space {
 impl Space {
     /// A key of these parts. Pass numbers big-endian, so that they sort.
     pub(crate) fn key(self, parts: &[&[u8]]) -> Vec<u8> {
-        let mut key = vec![self as u8];
+        let mut key = Vec::with_capacity(1 + parts.iter().map(|it| it.len()).sum::<usize>());
+        key.push(self as u8);
         parts.iter().for_each(|part| key.extend_from_slice(part));
         key
     }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use driftwood_flow::{App, Combine, Limits, RelationId, TallyKind};
 use foldhash::{HashMap, HashMapExt};
 use positions::Positions;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::{Mark, Refusal, Update, WireError, cell::CellList, stored, wire};
 
@@ -28,7 +28,7 @@ pub struct Updates {
 }
 
 /// What is encoded in front of the positions.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 struct Head {
     /// The place after these updates, had they been their writer's first. A keeper takes the
     /// writer's word for its hash: a false one can only hide that writer's own forks.
@@ -267,7 +267,10 @@ impl Updates {
         if bytes.len() > Self::BYTES_MAX {
             return Err(WireError::Malformed);
         }
-        let (head, rest): (Head, _) = stored::decode_front(bytes)?;
+        let (span, mut rest) = stored::decode_front(bytes)?;
+        let cells = CellList::take_from(&mut rest).ok_or(WireError::Malformed)?;
+        let (amounts, rest) = postcard::take_from_bytes(rest).map_err(|_| WireError::Malformed)?;
+        let head = Head { span, cells, amounts };
         let (count, cells, width) = (head.span.seq as usize, head.cells.len(), head.width());
         let amounts_reach: usize =
             head.amounts.iter().map(|&(ones, _)| usize::from(ones) + 1).sum();

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftwood_flow::{App, RelationId};
+use driftwood_flow::{App, Key, RelationId};
 use driftwood_protocol::{EdgeId, Request, Response};
 use tokio::sync::oneshot;
 
@@ -71,7 +71,7 @@ pub(crate) enum Event {
     Request(Box<Request>, Replier, Instant),
     Read(Read),
     /// Someone is about to read, and should see all that the core has counted.
-    Refresh,
+    Refresh(Option<(RelationId, Key)>),
     /// Someone is about to copy the database, which should have all that is in the redo log.
     Checkpoint,
     Stop,
@@ -160,7 +160,17 @@ impl Inbox {
         &self,
         read: impl FnOnce(&mut Committed) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
-        self.send(Event::Refresh, None);
+        self.read_within(None, read).await
+    }
+
+    /// The same, but if a `scope` is given, counts are brought up to date only for that relation's
+    /// rows under that key.
+    pub async fn read_within<T: Send + 'static>(
+        &self,
+        scope: Option<(RelationId, Key)>,
+        read: impl FnOnce(&mut Committed) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.send(Event::Refresh(scope), None);
         let mut read = Some(read);
         self.look(&self.reads, move |committed| read.take().map(|read| read(committed))).await?
     }
@@ -239,7 +249,7 @@ impl Inbox {
             Event::Request(request, ..) if matches!(**request, Request::Sync(..)) => {
                 (Lane::Bulk, now_if(self.queued_requests() >= FULL_GROUP_SYNCS))
             }
-            Event::Request(..) | Event::Read(_) | Event::Refresh | Event::Checkpoint => {
+            Event::Request(..) | Event::Read(_) | Event::Refresh(_) | Event::Checkpoint => {
                 (Lane::Other, Urgency::Now)
             }
             Event::Stop => (Lane::Bulk, Urgency::Now),

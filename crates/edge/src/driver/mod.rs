@@ -234,7 +234,8 @@ impl Driver {
                 shell.backlog.push(Queued { request: *request, replier, arrived, _share })
             }
             Event::Read(read) => shell.reads.push(read),
-            Event::Refresh => self.edge.refresh(),
+            Event::Refresh(None) => self.edge.refresh(),
+            Event::Refresh(Some((relation, key))) => self.edge.refresh_rows(relation, Some(&key)),
             Event::Checkpoint => shell.disk.checkpoint(),
             Event::Stop => {
                 shell.backlog.release_group();

@@ -213,7 +213,8 @@ impl Pinned {
             Selection { relation, claims, prefix, search, after, limit: limit as usize, reached };
         let (app, role) = (self.app.clone(), caller.role.clone());
         self.inbox.await_index(&app, relation).await;
-        let picked = self.inbox.read(move |committed| {
+        let scope = Some((relation, selection.prefix.clone()));
+        let picked = self.inbox.read_within(scope, move |committed| {
             committed.check_current(&app, relation, &role)?;
             committed.check_stale(request.stale)?;
             committed.check_open(relation, &selection.prefix)?;

@@ -88,13 +88,11 @@ impl Slots {
         }
     }
 
-    /// Reads the pages into the processor's cache, if they are about to be used in `uses` places.
-    /// Read in order, ten lines of memory take as long as one stray miss.
-    pub fn warm(&self, uses: usize) {
-        let lines = self.pages.chunks_exact(64 / size_of::<Slot>());
-        if uses > lines.len() / 10 {
-            std::hint::black_box(lines.fold(0, |all, line| all | line[0].up));
-        }
+    /// Brings the slots of small `keys` into the processor's cache, in a loop so short that the misses overlap.
+    #[inline]
+    pub fn prefetch(&self, keys: impl Iterator<Item = u32>) {
+        let count = |key| Some(self.pages.get(self.place(key as usize)?)?.up);
+        std::hint::black_box(keys.fold(0, |all, key| all | count(key).unwrap_or(0)));
     }
 
     /// Raises a small key, if it has a slot, is at `least` already, and stays below its alarm. Gives

@@ -89,9 +89,10 @@ impl Tallies {
         }
     }
 
-    /// Prepares for raising so many integer `keys`.
-    pub fn warm(&self, id: RelationId, keys: usize) {
-        self.get(id).inspect(|tally| tally.slots.warm(keys));
+    /// Prepares for raising some integer `keys`.
+    #[inline]
+    pub fn prefetch(&self, id: RelationId, keys: impl Iterator<Item = u32>) {
+        self.get(id).inspect(|tally| tally.slots.prefetch(keys));
     }
 
     /// Raises integer keys until one needs more than a new number in its slot, and returns that one.

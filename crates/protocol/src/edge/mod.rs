@@ -304,6 +304,17 @@ impl Edge {
         self.state.views.refresh_for_reader();
     }
 
+    /// As [`Self::refresh`], but only for a read of `relation`, under `key` or as a whole. For a table,
+    /// or one key of a counter, that costs next to nothing.
+    pub fn refresh_rows(&mut self, relation: RelationId, key: Option<&Key>) {
+        // A set's number of rows can change with no new key.
+        let kind = self.replica().app().get(relation).and_then(|it| it.tally_kind());
+        match self.cells_read(relation, key).filter(|_| !kind.is_some_and(|it| it.is_set())) {
+            Some(cells) => self.state.views.refresh_cells(cells, &self.state.tree),
+            None => self.refresh(),
+        }
+    }
+
     /// The variables and views, to be read between a commit and the next message or request.
     pub fn replica(&self) -> &Replica {
         &self.state.edits.latest
@@ -366,8 +377,15 @@ impl Edge {
         relation: RelationId,
         key: Option<&Key>,
     ) -> ReadToken {
+        let cells = self.cells_read(relation, key);
+        let token = reached.cloned().unwrap_or_default();
+        clients::reach::extend(token, cells.as_deref(), &self.identity, &mut self.state)
+    }
+
+    /// The cells that a read of `relation` depends on, under `key` or as a whole. `None` if it may be any.
+    fn cells_read(&self, relation: RelationId, key: Option<&Key>) -> Option<Vec<Cell>> {
         let app = self.replica().app();
-        let cells = match (&app[relation].definition, key) {
+        match (&app.get(relation)?.definition, key) {
             (Definition::Tally(_), Some(key)) if app[relation].accepts_key(key) => {
                 let cell = |lane| Cell { tally: relation, lane, key: key.clone() };
                 Some(vec![cell(Lane::Up), cell(Lane::Down)])
@@ -376,9 +394,7 @@ impl Edge {
                 Some(Vec::new())
             }
             _ => None,
-        };
-        let token = reached.cloned().unwrap_or_default();
-        clients::reach::extend(token, cells.as_deref(), &self.identity, &mut self.state)
+        }
     }
 
     /// One token that stands for two, both of which this edge has [`reached`](Request::Reach).

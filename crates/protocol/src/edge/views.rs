@@ -3,7 +3,7 @@
 //! In a storm each batch touches thousands of totals, and the next touches many of the same. So only
 //! what a client waits for is shown at once: its own batch, where that changes what devices are sent.
 //! So are the counts that an edit compares with new limits. The rest is shown once a round, and whenever
-//! a reader asks.
+//! a reader asks for it.
 //!
 //! The edge's own readers see the tree's root and its overlay. Devices see only the safe part of the root.
 
@@ -18,6 +18,9 @@ use super::{
 };
 use crate::{Cell, Storage};
 
+/// Each wanted cell is sought in each lone batch. For more than this, it is cheaper to show everything.
+const WANTED_MAX: usize = 256;
+
 /// Where the views are behind the tree, and when they must catch up.
 #[derive(Default)]
 pub(super) struct Views {
@@ -29,6 +32,10 @@ pub(super) struct Views {
     show_at: Millis,
     is_new_round: bool,
     has_reader: bool,
+    /// What the readers of single keys will read next.
+    wanted: Vec<Cell>,
+    /// How many cells the tree had named when everything was last shown.
+    shown_named_count: u64,
     /// The safe replica's ticks, when the disk last said which batches are safe.
     saved_ticks: u64,
 }
@@ -42,6 +49,16 @@ impl Views {
     pub fn refresh_for_reader(&mut self) {
         self.has_reader = true;
         self.refresh();
+    }
+
+    /// Has the next step show these cells, safe or not. A read also says how many rows its tally
+    /// has, so everything is shown if some key is new.
+    pub fn refresh_cells(&mut self, cells: Vec<Cell>, tree: &Tree) {
+        let has_new_keys = self.shown_named_count != tree.cells.named_count;
+        match cells.is_empty() || self.wanted.len() < WANTED_MAX && !has_new_keys {
+            true => self.wanted.extend(cells),
+            false => self.refresh_for_reader(),
+        }
     }
 
     /// Has the next step show everything but lone batches that have only just come.
@@ -90,6 +107,9 @@ impl Views {
         let shows_all = shows_lone || self.show_at <= now || new_alarms.is_none();
         let slot = |(tally, key)| tree.cells.find(&Cell { tally, lane: Lane::Up, key });
         let alarmed = Vec::from_iter(new_alarms.into_iter().flatten().filter_map(slot));
+        if shows_lone {
+            self.shown_named_count = tree.cells.named_count;
+        }
         if shows_all {
             self.show_at = now + SHOW_MS;
             match shows_lone {
@@ -98,6 +118,10 @@ impl Views {
             }
         } else if !alarmed.is_empty() {
             ledgers.show_cells(&alarmed, tree);
+        }
+        let wanted = Vec::from_iter(self.wanted.drain(..).filter_map(|it| tree.cells.find(&it)));
+        if !wanted.is_empty() {
+            ledgers.show_to_reader(&wanted, tree);
         }
         if is_new_round {
             ledgers.age_withheld();
@@ -121,9 +145,8 @@ impl Views {
                 total.max(tree.safe_level(slot))
             });
         }
-        if shows_all {
-            tree.cells.raise(latest, &unread.take(), |slot| tree.shown_at(slot));
-        }
+        let read = if shows_all { unread.take() } else { wanted };
+        tree.cells.raise(latest, &read, |slot| tree.shown_at(slot));
         safe.step();
         if shows_all || !alarmed.is_empty() {
             ledgers.review_headroom(safe);

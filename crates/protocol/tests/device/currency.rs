@@ -1,6 +1,12 @@
 //! A list is called current only by an edge that has no reason to doubt it.
 
-use crate::{cluster::Cluster, phone::Phone};
+use driftwood_flow::Edit;
+use driftwood_protocol::{Caller, Durability, Request, Write};
+
+use crate::{
+    cluster::{Cluster, id},
+    phone::Phone,
+};
 
 /// A batch of so many cells that the edge does not simply show them all.
 fn show_many(phone: &mut Phone) {
@@ -41,6 +47,43 @@ fn a_large_batch_is_reflected_at_once_where_it_reaches_a_cap_alone_or_with_the_o
             assert!(!published(&mut cluster, 0).contains(&campaign));
         }
         assert_eq!(published(&mut cluster, 0), [0; 0]);
+    }
+}
+
+#[test]
+fn a_lowered_cap_meets_the_counts_that_no_view_has_been_shown_yet() {
+    let mut cluster = Cluster::new(3);
+    for campaign in 1..=8 {
+        cluster.set_campaign(campaign, 2_000);
+        let mut phone = Phone::new(&format!("phone {campaign}"));
+        show_many(&mut phone);
+        phone.show(campaign, 5);
+        phone.sync(&mut cluster, 0);
+
+        let (table, key) = (id("campaigns"), campaign.into());
+        let writes = vec![Write::Table(Edit::Update { table, key, columns: vec![(2, 5.into())] })];
+        let request = Request::Write(Caller::new("ops", "operator"), writes, Durability::Safe);
+        cluster.try_ask(1, request).unwrap();
+        assert_eq!(published(&mut cluster, 0), [0; 0]);
+    }
+}
+
+#[test]
+fn a_read_of_one_key_finds_each_batch_that_its_edge_has_safe_or_not() {
+    let (mut cluster, impressions) = (Cluster::new(3), id("impressions"));
+    for batches in 1..=16 {
+        if batches > 8 {
+            cluster.cut_off.insert(0);
+        }
+        let mut phone = Phone::new(&format!("phone {batches}"));
+        show_many(&mut phone);
+        phone.show(batches as i64 / 5, 1);
+        phone.sync(&mut cluster, 0);
+        let key = (1_000 + batches as i64).into();
+        cluster.edge_mut(0).refresh_rows(impressions, Some(&key));
+        cluster.run(1);
+        assert_eq!(cluster.edge(0).replica().level(impressions, &key).up, batches);
+        assert_eq!(cluster.edge(0).replica().read(impressions).len(), 601 + batches / 5);
     }
 }
 

@@ -39,6 +39,8 @@ pub(in crate::edge) struct Cells {
     /// The one slot of all the cells that are not [live](Self::is_live), or are closed. Its numbers are always 0.
     discarding: Option<Slot>,
     has_exports: bool,
+    /// How many cells have been given a slot in this run.
+    pub named_count: u64,
     /// The date that closes days.
     agreed: Option<Date>,
     /// The slots that closed days have left, the lowest last.
@@ -63,6 +65,11 @@ impl ShortName {
         };
         Self { tally: cell.tally, key }
     }
+
+    #[inline]
+    fn is_short(self) -> bool {
+        self.key != Self::LONG
+    }
 }
 
 impl Cells {
@@ -78,6 +85,7 @@ impl Cells {
             combines: Vec::new(),
             others: Vec::new(),
             discarding: None,
+            named_count: 0,
             agreed: None,
             free: Vec::new(),
             has_exports: app.has_exports(),
@@ -181,27 +189,58 @@ impl Cells {
 
     /// Raises the cell of each of `slots` in `replica` to its `total`.
     #[inline]
-    pub fn raise(
-        &self,
-        replica: &mut Replica,
-        mut slots: &[Slot],
-        mut total: impl FnMut(Slot) -> u64,
-    ) {
-        let name = |slot: Slot| self.short_names[slot as usize];
-        while let Some(&first) = slots.first() {
-            let tally = name(first).tally;
-            let is_short =
-                |&&slot: &&Slot| name(slot).tally == tally && name(slot).key != ShortName::LONG;
-            let short = &slots[..slots.iter().take_while(is_short).count()];
-            if short.is_empty() {
-                let Cell { lane, key, .. } = self.cell(first);
-                replica.raise(tally, key, Level::in_lane(*lane, total(first)));
-            } else {
-                replica
-                    .raise_counts(tally, short.iter().map(|&slot| (name(slot).key, total(slot))));
-            }
-            slots = &slots[short.len().max(1)..];
+    pub fn raise(&self, replica: &mut Replica, slots: &[Slot], mut total: impl FnMut(Slot) -> u64) {
+        let keys = || self.lanes_up().map(|(_, small_slots)| small_slots.len()).sum::<usize>();
+        if slots.len() <= self.len() / 8 || slots.len() <= keys() / 8 {
+            let totals = Vec::from_iter(slots.iter().map(|&slot| (slot, total(slot))));
+            return self.raise_listed(replica, &totals);
         }
+        // The tree is in the order of the slots, and the replica in that of the keys. Each is read in
+        // its own order, and only this small vector between them out of order.
+        let (mut by_slot, mut rest) = (vec![0_u32; self.len()], Vec::new());
+        for &slot in slots {
+            let total = total(slot);
+            match u32::try_from(total) {
+                Ok(total) if self.short_names[slot as usize].is_short() => {
+                    by_slot[slot as usize] = total
+                }
+                _ => rest.push((slot, total)),
+            }
+        }
+        for (tally, small_slots) in self.lanes_up() {
+            for (first, some) in (0..).step_by(256).zip(small_slots.chunks(256)) {
+                // Whether a key has risen is a toss-up, so nothing branches on it.
+                let (mut counts, mut len) = ([(0, 0); 256], 0);
+                for (key, slot) in (first..).zip(some) {
+                    let total = *by_slot.get(slot.wrapping_sub(1) as usize).unwrap_or(&0);
+                    counts[len] = (key, total);
+                    len += usize::from(total > 0);
+                }
+                replica
+                    .raise_counts(tally, counts[..len].iter().map(|&(key, it)| (key, it.into())));
+            }
+        }
+        self.raise_listed(replica, &rest);
+    }
+
+    fn raise_listed(&self, replica: &mut Replica, totals: &[(Slot, u64)]) {
+        let name = |slot: Slot| self.short_names[slot as usize];
+        let kind = |&(slot, _): &(Slot, u64)| (name(slot).tally, name(slot).is_short());
+        for run in totals.chunk_by(|a, b| kind(a) == kind(b)) {
+            if let (tally, true) = kind(&run[0]) {
+                replica.raise_counts(tally, run.iter().map(|&(slot, it)| (name(slot).key, it)));
+                continue;
+            }
+            for &(slot, total) in run {
+                let Cell { tally, lane, key } = self.cell(slot);
+                replica.raise(*tally, key, Level::in_lane(*lane, total));
+            }
+        }
+    }
+
+    /// Each tally, with the slots of its small keys in the lane `Up`.
+    fn lanes_up(&self) -> impl Iterator<Item = (RelationId, &[Slot])> {
+        self.app.relations().map(|(tally, _)| (tally, self.small(tally, Lane::Up)))
     }
 
     pub fn find(&self, cell: &Cell) -> Option<Slot> {
@@ -304,6 +343,7 @@ impl Cells {
             put(&mut self.fingerprints, slot, cell.fingerprint());
             put(&mut self.combines, slot, combine);
             put(&mut self.cells, slot, cell);
+            self.named_count += 1;
             slot
         })
     }
@@ -420,6 +460,27 @@ mod tests {
         let heard = Entries::listed(&cells, &[most + 1, most, 2, 1]);
         let resolved = Vec::from_iter(Cells::new(app.clone(), 0).resolve(&heard));
         assert_eq!(resolved, [(0, 0), (0, most), (1, 0), (1, 1)]);
+    }
+
+    #[test]
+    fn many_or_few_totals_of_any_size_reach_a_replica() {
+        let sql = "CREATE TABLE a (k BIGINT PRIMARY KEY, n COUNTER);
+                   CREATE TABLE b (k BIGINT PRIMARY KEY, n COUNTER);";
+        let app = Arc::new(App::from_sql(sql).unwrap());
+        let mut cells = Cells::new(app.clone(), 0);
+        for key in (-3..700).rev().chain([SMALL_KEYS]) {
+            let tally = app.find(if key % 5 == 0 { "a" } else { "b" }).unwrap();
+            cells.slot(Cell { tally, lane: Lane::Up, key: key.into() }, Combine::Sum);
+        }
+        for every in [1, 2, 19] {
+            let total = |slot: Slot| (u64::from(slot) + 1) << (slot % 3 * 16);
+            let (mut replica, all) = (Replica::new(app.clone()), 0..cells.len() as Slot);
+            cells.raise(&mut replica, &Vec::from_iter(all.clone().step_by(every as usize)), total);
+            for slot in all {
+                let level = replica.level(cells.cell(slot).tally, &cells.cell(slot).key);
+                assert_eq!(level.up, u64::from(slot % every == 0) * total(slot));
+            }
+        }
     }
 
     #[test]

@@ -29,7 +29,7 @@ struct Rise {
 }
 
 /// With more rises than this, the digests are worked out afresh.
-const UNDIGESTED_MAX: usize = 512;
+const UNDIGESTED_MAX: usize = 4096;
 
 /// Digests of a vector's parts, with which two edges find where they differ.
 #[derive(Clone, Debug)]
@@ -40,6 +40,26 @@ impl Buckets {
 
     fn of(fingerprint: u64) -> usize {
         fingerprint as usize % Self::COUNT
+    }
+
+    fn of_all(totals: &Counts, cells: &Cells) -> Self {
+        let mut sums = [0_u64; Self::COUNT];
+        for (slot, total) in totals.iter().take(cells.len()) {
+            let fingerprint = cells.fingerprint(slot);
+            let sum = &mut sums[Self::of(fingerprint)];
+            *sum = sum.wrapping_add(Self::term(fingerprint, total));
+        }
+        Self(sums.into())
+    }
+
+    fn after(mut self, rises: &[Rise], cells: &Cells) -> Self {
+        for rise in rises {
+            let fingerprint = cells.fingerprint(rise.slot);
+            let [before, after] = [rise.before, rise.after].map(|it| Self::term(fingerprint, it));
+            let sum = &mut self.0[Self::of(fingerprint)];
+            *sum = sum.wrapping_sub(before).wrapping_add(after);
+        }
+        self
     }
 
     /// What a total adds to its bucket. One multiplication mixes well enough, since a fingerprint is a
@@ -131,21 +151,11 @@ impl Totals {
     pub fn digests(&mut self, cells: &Cells) -> &(Buckets, u64) {
         let old = self.digests.take_if(|_| !self.undigested.is_empty());
         self.digests.get_or_insert_with(|| {
-            let is_patched = old.is_some();
-            let mut sums = old.map_or_else(|| vec![0; Buckets::COUNT], |(buckets, _)| buckets.0);
-            let add = |Rise { slot, before, after }| {
-                let fingerprint = cells.fingerprint(slot);
-                let [before, after] = [before, after].map(|it| Buckets::term(fingerprint, it));
-                let sum = &mut sums[Buckets::of(fingerprint)];
-                *sum = sum.wrapping_sub(before).wrapping_add(after);
+            let rises = std::mem::take(&mut self.undigested);
+            let sums = match old {
+                Some((buckets, _)) => buckets.after(&rises, cells).0,
+                None => Buckets::of_all(&self.values, cells).0,
             };
-            let rises = self.undigested.drain(..);
-            if is_patched {
-                rises.for_each(add);
-            } else {
-                let all = self.values.iter().take(cells.len());
-                all.map(|(slot, after)| Rise { slot, before: 0, after }).for_each(add);
-            }
             let all = sums.iter().fold(0, |all, &sum| mix(all, sum));
             (Buckets(sums), all)
         })
@@ -177,9 +187,10 @@ mod tests {
     fn digests_do_not_depend_on_when_they_were_last_asked_for() {
         let app = App::from_sql("CREATE TABLE c (k INT PRIMARY KEY, n COUNTER);").unwrap();
         let (tally, mut cells) = (app.find("c").unwrap(), Cells::new(app.into(), 0));
-        (0..900).for_each(|key| _ = cells.slot_of(Cell { tally, lane: Lane::Up, key: key.into() }));
+        (0..5000)
+            .for_each(|key| _ = cells.slot_of(Cell { tally, lane: Lane::Up, key: key.into() }));
         let mut followed = Totals::default();
-        for (count, total) in [3, 1, 0, 511, 512, 513, 900, 2].into_iter().zip(1..) {
+        for (count, total) in [3, 1, 0, 4095, 4096, 4097, 5000, 2].into_iter().zip(1..) {
             followed.raise((0..count).map(|slot| (slot, total << 31)), 1, |_, _, _| {});
             let mut fresh = Totals::default();
             fresh.raise(followed.values.iter(), 1, |_, _, _| {});

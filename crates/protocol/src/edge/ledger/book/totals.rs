@@ -56,6 +56,7 @@ impl Totals {
     }
 
     /// A total without the slices that wait.
+    #[inline]
     pub fn at_least(&self, slot: Slot) -> u64 {
         self.sums.get(slot)
     }

@@ -715,10 +715,10 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        let has_retired = self.layout.edges().count() < self.layout.edge_count().into();
-        let has_lost_disks = has_retired || roll_call.disk_incarnations().has_changed();
+        let has_lost_disks = roll_call.disk_incarnations().has_changed();
         let mut hidden = Vec::new();
         self.note_contests(tree);
+        let has_retired = || self.layout.edges().count() < self.layout.edge_count().into();
         for book in self.books.values_mut().filter(|book| !book.orphans.unheard.is_empty()) {
             let unheard = by_node(std::mem::take(&mut book.orphans.unheard), &mut tree.cells);
             tree.hear(&unheard, io.disk);
@@ -761,7 +761,7 @@ impl Ledgers {
             if is_due || has_ended {
                 let (has_let_go, lost) = book.settle_held_back(&mut tree.cells, io.disk);
                 // Their devices may have added them to a total that hid them.
-                self.has_hidden |= has_let_go && was_searching && has_lost_disks;
+                self.has_hidden |= has_let_go && was_searching && (has_lost_disks || has_retired());
                 hidden.extend(lost);
                 if std::mem::take(&mut book.orphans.has_news) || is_new_round {
                     book.ask_mates(tree, io);

@@ -106,6 +106,16 @@ impl Ledgers {
         self.books.values_mut().for_each(|book| book.show(slots, tree));
     }
 
+    /// Raises the tree at `slots` to all that is counted. A lone batch is shown whole, or not at all.
+    pub fn show_to_reader(&mut self, slots: &[Slot], tree: &mut Tree) {
+        for book in self.books.values_mut() {
+            let mut shown = slots.to_vec();
+            let has_any = |part: &Part| slots.iter().any(|it| part.slice.slots.contains(it));
+            book.withheld.show(.., has_any, |it| shown.extend(it));
+            book.show(&shown, tree);
+        }
+    }
+
     pub fn show_all(&mut self, tree: &mut Tree) {
         self.books.values_mut().for_each(|book| book.show_all(tree));
     }
