@@ -61,6 +61,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [exact-counts-costs](exact-counts-costs.md): what exact counts cost a return, together and step by step
 - [baseline](baseline.md), [comparing](comparing.md): what we measure against
 - [counting](counting.md), [commits](commits.md), [counting-less](counting-less.md), [write-path](write-path.md): the upload, and the shell
+- [redo-log](redo-log.md): a log in front of SQLite, and one wait for a group of syncs in place of three
 - [download-bytes](download-bytes.md), [packs](packs.md), [shared-segments](shared-segments.md), [view-or-inputs](view-or-inputs.md): the download
 - [phone](phone.md): a real phone's time, memory and disk
 - [fetching-packs](fetching-packs.md): a device between a cache, an edge and a link that drops

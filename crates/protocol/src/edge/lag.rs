@@ -48,8 +48,8 @@ pub(super) struct Lag {
     silent_rounds: u32,
     announced: BTreeMap<EdgeId, Announced>,
     backlogs: BTreeMap<EdgeId, Backlog>,
-    /// The peers that do not hear this edge. It cannot fetch what they offer, and is as good as cut off from them.
-    deaf: Vec<EdgeId>,
+    /// When each peer last seemed not to hear this edge. Until then, what it offered could not be fetched.
+    deaf_at: BTreeMap<EdgeId, Millis>,
 }
 
 /// Batches that one mate has, and says that this keeper lacks.
@@ -90,7 +90,7 @@ impl Lag {
             silent_rounds,
             announced,
             backlogs: BTreeMap::new(),
-            deaf: Vec::new(),
+            deaf_at: BTreeMap::new(),
         }
     }
 
@@ -190,7 +190,8 @@ impl Lag {
         let proved = self.backlogs.iter().filter(|(_, it)| it.is_proved);
         let batches = proved.map(|(mate, it)| (mate, it.heard_at, it.since));
         edits.chain(batches).filter_map(move |(peer, heard_at, since)| {
-            let is_linked = now < heard_at + HEARD_MS && !self.deaf.contains(peer);
+            let is_linked = now < heard_at + HEARD_MS;
+            let since = self.deaf_at.get(peer).map_or(since, |&at| at.max(since));
             // An edge that is running late may only not have read the peer's messages yet.
             (is_linked || now < self.behind_until).then_some(since)
         })
@@ -217,9 +218,9 @@ impl Lag {
             links.is_alive(peer, now)
         });
         self.backlogs.retain(|&mate, _| links.is_heard(mate, now));
-        self.deaf.clear();
-        if !self.announced.is_empty() || !self.backlogs.is_empty() {
-            self.deaf.extend(links.deaf(now));
+        let is_lacking = !self.announced.is_empty() || !self.backlogs.is_empty();
+        if is_lacking && self.behind_until <= now {
+            self.deaf_at.extend(links.deaf(now).map(|peer| (peer, now)));
         }
     }
 

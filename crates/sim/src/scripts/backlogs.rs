@@ -219,8 +219,11 @@ fn an_edge_that_hears_offers_but_is_not_heard_refuses_no_read() -> Result<()> {
     let mut world = settled(3)?;
     world.network.cut(&[(C, A), (C, B)]);
     world.save(A, super::slow::campaigns(0..1))?;
-    for _ in 0..100 {
-        world.storm_for(100)?;
+    for step in 0..600 {
+        if step == 250 {
+            world.network.mend(&[(C, A), (C, B)]);
+        }
+        world.storm_for(20)?;
         assert!(!world.core(C).lacks_old_writes(world.now));
     }
     Ok(())
