@@ -37,6 +37,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [device-outbox](device-outbox.md), [witness](witness.md): on a phone, and after a restore
 - [resets](resets.md): telling what is lost from what is out of reach, and taking it off a phone
 - [download-cursors](download-cursors.md): a download that resumes at any edge
+- [slices](slices.md): syncing a part of a view, with checksums in place of deaths
 - [resumed-syncs](resumed-syncs.md): a list reflects what an earlier attempt made safe
 - [crossing-a-partition](crossing-a-partition.md): a phone carries, sealed, the edits that its next edge lacks
 - [removals-beyond-the-bound](removals-beyond-the-bound.md): a phone that cannot carry them still drops what its edge has removed

@@ -5,7 +5,10 @@
 //!
 //! Invariant: `places` has the place of each entry once. Cost: one hash probe for each operation.
 
-use std::hash::{BuildHasher as _, Hash};
+use std::{
+    hash::{BuildHasher as _, Hash},
+    hint::black_box,
+};
 
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
@@ -86,6 +89,21 @@ impl<K: Hash + Eq, V> DenseMap<K, V> {
     /// The values, to be changed.
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
         self.entries.iter_mut().map(|(_, value)| value)
+    }
+
+    /// Brings what lookups of `keys` will read into the cache. Each of those would wait for three
+    /// misses in turn, while these loops are short enough for many to overlap.
+    pub(crate) fn read_ahead<'a>(
+        &'a self,
+        keys: impl Iterator<Item = &'a K>,
+        touch: impl Fn(&(K, V)) -> usize,
+    ) {
+        let hashes = Vec::from_iter(keys.map(|key| self.hasher.hash_one(key)));
+        let place = |hash| self.places.find(hash, |_| true).map_or(u64::MAX, |&it| it.into());
+        let places = Vec::from_iter(hashes.into_iter().map(place));
+        for entry in places.iter().filter_map(|&place| self.entries.get(place as usize)) {
+            black_box(touch(entry));
+        }
     }
 
     /// Where `key` stands among the entries.

@@ -119,20 +119,8 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
             };
             let rest = reader.tests(&branch.rest);
             let start = Key::new(branch.equalities.iter().map(|it| value(&it.of_claims)));
-            let (mut tested, mut outcome) = (None, None);
-            let mut look_under = |term: Option<Key>, of_term: &Chains| {
-                let Some(term) = term else { return };
-                reader.note(&term);
-                postings.each(&term, |Posting { profile: number, item }| {
-                    let profile = self.profiles.get(*number);
-                    if tested.replace(*number) != Some(*number) {
-                        outcome = passes(&rest, profile, &open);
-                    }
-                    if let Some(chains) = &outcome {
-                        chains.each_with(of_term, |chain| visit(Found { item, profile, chain }));
-                    }
-                });
-            };
+            let mut terms = Vec::new();
+            let mut look_under = |term: Option<Key>, chains| terms.extend(term.zip(Some(chains)));
             match &branch.list {
                 None => look_under(term(&start, &[]), &always),
                 Some(ListTest::OfRow { of_claims, .. }) => {
@@ -151,6 +139,21 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
                         look_under(term(&start, key), chains);
                     }
                 }
+            }
+
+            postings.read_ahead(terms.iter().map(|(term, _)| term));
+            let (mut tested, mut outcome) = (None, None);
+            for (term, of_term) in &terms {
+                reader.note(term);
+                postings.each(term, |Posting { profile: number, item }| {
+                    let profile = self.profiles.get(*number);
+                    if tested.replace(*number) != Some(*number) {
+                        outcome = passes(&rest, profile, &open);
+                    }
+                    if let Some(chains) = &outcome {
+                        chains.each_with(of_term, |chain| visit(Found { item, profile, chain }));
+                    }
+                });
             }
         }
     }

@@ -30,6 +30,13 @@ impl<T: Ord + Hash + Clone> Postings<T> {
         }
     }
 
+    /// Readies the cache for a look under each of `terms`.
+    pub fn read_ahead<'a>(&'a self, terms: impl Iterator<Item = &'a Key>) {
+        self.lists.read_ahead(terms, |(term, list)| {
+            term.len() + usize::from(matches!(list, List::One(_)))
+        });
+    }
+
     /// Calls `visit` with each item under `term`, in order.
     #[inline]
     pub fn each(&self, term: &Key, mut visit: impl FnMut(&T)) {

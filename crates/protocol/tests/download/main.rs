@@ -5,4 +5,5 @@ mod histories;
 mod network;
 mod packs;
 mod pinecrest;
+mod slices;
 mod world;

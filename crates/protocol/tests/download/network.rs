@@ -1,8 +1,8 @@
 //! Pinecrest's edges, and a history drawn as `workloads/README.md` says for `storm.toml`.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
-use driftwood_flow::{Author, Edit, RelationId, Value};
+use driftwood_flow::{App, Author, Edit, RelationId, Value};
 use driftwood_lattice::Level;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -36,14 +36,18 @@ pub struct Network {
 impl Network {
     /// With a `share` of the catalog: 1 is all, 20 a twentieth.
     pub fn new(seed: u64, share: i32) -> Self {
-        let app = world::pinecrest();
+        Self::running(&world::pinecrest(), seed, share)
+    }
+
+    /// The same, for an `app` that adds views to Pinecrest's.
+    pub fn running(app: &Arc<App>, seed: u64, share: i32) -> Self {
         let weights = (1..=12_000 / share).scan(0.0, |sum, rank| {
             *sum += f64::from(rank).powf(-0.7);
             Some(*sum)
         });
         let mut network = Self {
             random: StdRng::seed_from_u64(seed),
-            edges: [1, 2, 3].map(|run| Edge::new(&app, run)),
+            edges: [1, 2, 3].map(|run| Edge::new(app, run)),
             authors: [1, 2, 3].map(Author::new),
             weights: weights.collect(),
             contracts: Default::default(),

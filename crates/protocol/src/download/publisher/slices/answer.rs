@@ -3,7 +3,7 @@
 //! Invariant: each row, value and bound in an answer belongs to the slice of the caller's claims,
 //! whatever the request says. Cost: a pass over that slice, and a copy of what is sent.
 
-use std::ops::Range;
+use std::{hint::black_box, ops::Range};
 
 use bytes::Bytes;
 use driftwood_flow::{Claims, Key, RelationId, Slices};
@@ -12,7 +12,7 @@ use driftwood_lattice::DotSet;
 use super::{Row, SliceFeed, values::LargeValue};
 use crate::download::{
     Request,
-    format::{Header, Seen, Writer},
+    format::{Codebook, Header, Seen, Writer, string},
     publisher::{
         answer::{tell, write_records},
         frontier::Frontier,
@@ -37,7 +37,6 @@ pub(super) struct Asked<'a> {
 }
 
 /// The members of one slice.
-#[derive(Default)]
 struct Members {
     all: Vec<Member>,
     /// The records of their memberships, one after another.
@@ -76,21 +75,8 @@ impl SliceFeed {
             return Writer::default().finish(&header, &self.codebook);
         };
 
-        // The rows lie all over the array. Loops that each do one thing let the misses overlap.
-        let mut members = Members::default();
-        for member in asked.slices.members(asked.claims) {
-            let (id, dots) = (member.id, member.membership());
-            let start = members.memberships.len() as u32;
-            let shape = self.codebook.membership(dots, &mut members.memberships);
-            members.all.push(Member {
-                id,
-                hash: member_hash(self.rows[id as usize].hash, dots),
-                was_admitted: dots.iter().all(|&dot| known.contains(dot)),
-                membership: shape.map(|shape| (start..members.memberships.len() as u32, shape)),
-            });
-        }
-        let bounds = self.bounds_of(members.all.iter().map(|member| member.id), asked);
-        let bounds = Vec::from_iter(bounds.filter(|&slot| self.bounds.digest(slot) != 0));
+        let members = Members::find(asked, known, &self.rows, &mut self.codebook);
+        let mut bounds = self.bounds_of(&members.all, asked);
         let digest = checksum(bounds.iter().map(|&slot| self.bounds.digest(slot))).to_le_bytes();
 
         let budget_bytes = request.piece_bytes.min(Request::PIECE_BYTES_MAX) as usize;
@@ -98,8 +84,7 @@ impl SliceFeed {
         let answers = self.answer_wanted(&mut writer, request, &members, budget_bytes);
         let frontier = Frontier::new(known, asked.seen, self.codebook.actors());
         let device = Device { frontier, moment };
-        let has = |member: &&Member| member.was_admitted && device.has_row(self.row(member));
-        let (unsent, sent): (Vec<_>, Vec<_>) = members.all.iter().partition(has);
+        let (unsent, sent) = self.divide(&members.all, &device);
         let mut records = Vec::new();
         if is_same_edition {
             if !request.has_values {
@@ -110,15 +95,16 @@ impl SliceFeed {
         }
         // A row that has just entered may have an old count, so it is all of the bounds or none.
         if request.cursor.bounds != Some(digest) {
+            bounds.retain(|&slot| self.bounds.digest(slot) != 0);
             records.extend(distinct(bounds).into_iter().map(|slot| self.bounds.record(slot)));
         }
 
         // However many values are wanted, leave room to end the round with the latest changes.
         let room_bytes = budget_bytes.saturating_sub(writer.bytes()).max(budget_bytes / 4);
         let first_step = if let Resume::Records(step) = request.resume { step } else { 0 };
+        read_ahead(records.iter().map(|it| touch(it.bytes[0]) ^ touch(it.bytes[1])));
         let end = write_records(&mut writer, records, first_step, room_bytes, |_| None);
         if let Some(cursor) = request.slice.as_ref().filter(|_| is_same_edition && end.is_none()) {
-            let unsent = Vec::from_iter(unsent.iter().map(|member| member.hash));
             let whole = checksum(members.all.iter().map(|member| member.hash));
             let listing = Listing::new(cursor, &unsent, whole);
             let shadows = asked.is_ahead.then(|| asked.slices.shadows());
@@ -153,12 +139,31 @@ impl SliceFeed {
         move |place| self.bounds.find(place).is_some_and(|it| slots.binary_search(&it).is_ok())
     }
 
-    /// The slots of the bounds of the slice with these rows. Some may repeat.
-    fn bounds_of(&self, ids: impl Iterator<Item = u32>, asked: Asked) -> impl Iterator<Item = u32> {
-        let looked_up = ids.flat_map(|id| self.rows[id as usize].bounds());
-        let looked_up = looked_up.flat_map(|&slot| self.bounds.with_days(slot));
-        let scanned = asked.slices.scanned_keys(asked.claims).into_iter();
-        looked_up.chain(scanned.filter_map(|place| self.bounds.find(&place)))
+    /// The hashes of the members that the device has, and the members that it lacks.
+    fn divide<'a>(&self, members: &'a [Member], device: &Device) -> (Vec<u64>, Vec<&'a Member>) {
+        let recent = members.iter().map(|it| self.row(it)).filter(|row| !device.is_later(row));
+        let recent = Vec::from_iter(recent.filter_map(|row| row.dots.first().zip(row.dots.last())));
+        read_ahead(recent.iter().map(|(first, last)| (first.actor ^ last.seq as u32) as usize));
+
+        let (mut unsent, mut sent) = (Vec::with_capacity(members.len()), Vec::new());
+        for member in members {
+            match member.was_admitted && device.has_row(self.row(member)) {
+                true => unsent.push(member.hash),
+                false => sent.push(member),
+            }
+        }
+        (unsent, sent)
+    }
+
+    /// The slots of the bounds of the slice with these members. Some may repeat.
+    fn bounds_of(&self, members: &[Member], asked: Asked) -> Vec<u32> {
+        let mut slots = Vec::with_capacity(members.len());
+        for &slot in members.iter().flat_map(|member| self.row(member).bounds()) {
+            self.bounds.with_days(slot).for_each(|slot| slots.push(slot));
+        }
+        let scanned = asked.slices.scanned_keys(asked.claims);
+        slots.extend(scanned.iter().filter_map(|place| self.bounds.find(place)));
+        slots
     }
 
     /// Answers at least one wanted name, and says how many. Names can be guessed, so one of another
@@ -190,12 +195,21 @@ impl SliceFeed {
     /// The values of the `sent` members that the device lacks. When in doubt one stays behind, as the
     /// device can ask.
     fn select_values(&self, sent: &[&Member], device: &Device) -> Vec<SelectedRecord<'_>> {
-        let mut slots = Vec::new();
+        let values = sent.iter().flat_map(|member| self.row(member).values());
+        let values = Vec::from_iter(values.map(|&slot| self.values.get(slot)));
+        read_ahead(values.iter().map(|value| value.name.actor as usize ^ value.absences.len()));
+        read_ahead(values.iter().filter_map(|it| it.absences.first()).map(|it| it.end as usize));
+
+        let mut slots = Vec::with_capacity(sent.len());
         for member in sent {
             let lacks = |&&slot: &&u32| !member.was_admitted || device.lacks(self.values.get(slot));
             slots.extend(self.row(member).values().iter().filter(lacks));
         }
-        distinct(slots).into_iter().map(|slot| self.values.record(slot)).collect()
+        let slots = distinct(slots);
+        read_ahead(
+            slots.iter().filter_map(|&it| string(&self.values.get(it).value)).map(<[u8]>::len),
+        );
+        slots.into_iter().map(|slot| self.values.record(slot)).collect()
     }
 
     /// A member's row, followed by its membership.
@@ -219,17 +233,59 @@ impl SliceFeed {
     }
 }
 
+impl Members {
+    fn find(asked: Asked, known: &DotSet, rows: &[Row], codebook: &mut Codebook) -> Self {
+        let found = asked.slices.members(asked.claims);
+        let own = found.iter().map(|member| &rows[member.id as usize]);
+        read_ahead(own.map(|row| row.hash as usize ^ row.slots.len() ^ row.dots.len()));
+
+        let mut memberships = Vec::new();
+        let all = Vec::from_iter(found.iter().map(|member| {
+            let (id, dots) = (member.id, member.membership());
+            let start = memberships.len() as u32;
+            let shape = codebook.membership(dots, &mut memberships);
+            Member {
+                id,
+                hash: member_hash(rows[id as usize].hash, dots),
+                was_admitted: dots.iter().all(|&dot| known.contains(dot)),
+                membership: shape.map(|shape| (start..memberships.len() as u32, shape)),
+            }
+        }));
+        Self { all, memberships }
+    }
+}
+
 impl Device<'_> {
     #[inline]
     fn has_row(&self, row: &Row) -> bool {
+        self.is_later(row) || row.dots.iter().all(|&dot| self.frontier.contains(dot))
+    }
+
+    /// Whether it certainly synced after the row was born.
+    #[inline]
+    fn is_later(&self, row: &Row) -> bool {
         self.moment.is_some_and(|moment| row.tick <= moment.had)
-            || row.dots.iter().all(|&dot| self.frontier.contains(dot))
     }
 
     fn lacks(&self, value: &LargeValue) -> bool {
         let was_absent = |moment: Moment| value.absences.iter().any(|it| moment.is_in(it));
         !self.frontier.contains(value.name) || self.moment.is_some_and(was_absent)
     }
+}
+
+/// What one slice needs lies all over the heap, and a loop with branches waits for one miss of the
+/// cache at a time. A loop that only reads lets them overlap, so one runs first.
+#[inline]
+fn read_ahead(reads: impl Iterator<Item = usize>) {
+    black_box(reads.fold(0, |all, read| all ^ read));
+}
+
+/// Reads the first few lines of the cache that `bytes` lie in, with no branch on how many there are.
+#[inline]
+fn touch(bytes: &[u8]) -> usize {
+    let Some(last) = bytes.len().checked_sub(1) else { return 0 };
+    let at = |line: usize| bytes[last.min(64 * line)];
+    usize::from(at(0) ^ at(1) ^ at(2) ^ at(3) ^ at(4))
 }
 
 fn distinct(mut slots: Vec<u32>) -> Vec<u32> {

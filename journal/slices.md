@@ -1,0 +1,55 @@
+# Syncing a slice
+
+Every holder of a view got the same rows: a phone that needed 30 was sent 208,000, and learned all the targeting. [slicing-views](slicing-views.md) is about the SQL and the index.
+This entry is about the download: how a device that holds a twentieth of a view resumes at any edge, hears of removals, and learns nothing of the rest.
+
+## Removals
+
+A whole view's download has the dots that have died. A slice cannot use them.
+
+| Option | Why not |
+|---|---|
+| Send the view's dead dots | Those of three days are 31 to 93 KB, as much as the slice's rows. They tell of other slices. And a row may leave a slice without dying, and return with the same dots. |
+| A log of departures for each slice | An edge that catches up in one jump never sees the row leave: 839 of the model's 2,000 histories went wrong. It also costs memory for each slice, and an edit would cost each slice that it touches. |
+| The device lists its rows | 8 KB up at every sync, for 2,000 rows. |
+| **A checksum for each bucket of 32 rows; the edge lists the buckets that differ** | Chosen. 250 bytes up. Down, 128 bytes for each bucket that lost a row, and at most 4 bytes a row. |
+
+Only the last was built. The others were calculated, or played in a model.
+
+An edge keeps nothing for a slice. The device shows one only if the sum of all its hashes equals the edge's, so a wrong frontier or bucket costs a download and never a wrong row.
+That sum is over values that users choose, so the row's hash is BLAKE3 and not xxh3. The edge computes it once, at the row's birth.
+The listing travels where the dead dots would, so pieces, resuming, editions and values by name are the unsliced code.
+
+## Where the design was wrong
+
+- **"Memberships never travel."** Across a partition a phone must tell a target that its edge removed from one that the edge never had. So each row comes with the dots of its memberships, and not their values.
+  It has at most four, the least, so that all edges agree and a row with a million memberships costs no more.
+- **"No sealed edits for slice holders while the cluster is calm."** A phone that synced in a split's first seconds was then not current on the other side. It is now given those that some link has not yet confirmed.
+  The planted bug for this survived its first test, which had let the cluster notice the split.
+- **"Leave out shadowed rows."** A phone that is ahead of its edge cannot then tell which rows the edge has removed. Such a phone, and no other, gets the ids of contested inserts.
+- **"Filter the archive by the kept hashes on opening."** The old slice would stay on the disk. A slice has a record for each row. Deleting them is not enough either, as SQLite's free pages and log keep the bytes.
+  So a change of claims ends with `VACUUM` and a truncated log.
+- **"Restrict a check's totals to the slice."** An edge that skips a key has not vouched for it, but the device took "held" to cover all that it had claimed. The verdict now says "within your slices".
+  The device remembers which keys went unchecked, and checks one when a row needs it.
+
+## Beyond 256 KB
+
+A phone that cannot carry a partition's edits [carries the basis](carrying-the-basis.md) of its list. For a slice, the edge gathers only the table rows under that slice's dots, memberships included,
+and the edge on the other side derives its previews with the token's claims bound. Two cases remain in [the known issues](../docs/known-issues.md): a row with four or more memberships, and claims that change meanwhile.
+
+## What the simulator had to be taught
+
+Its model of a slice is the view's SQL with the claims written in as literals. Four of its checks assumed a whole view, and are narrowed only under `--slices`:
+
+| Check | What it failed on | Now |
+|---|---|---|
+| A device's counts equal its edge's | Seed 103 with `--double-losses`: a lost count of a key outside the phone's slices, which no edge may speak of | Only keys in its slices. The promise says so. |
+| Counts never fall | A count that was erased with the old slice | One that no held row needs may fall after a change of claims or of edition. |
+| Dead dots only grow | Seeds 570 and 578 with `--upgrades`: a view that became sliced has none | Not for that view. |
+| A phone that is not current has its edge's removals | A slice that waits for new claims; a shadowed row | Those are excused. |
+
+Seventeen planted bugs are each caught.
+
+## Cost
+
+@COST@
