@@ -31,6 +31,8 @@ The listing travels where the dead dots would, so pieces, resuming, editions and
   So a change of claims ends with `VACUUM` and a truncated log.
 - **"Restrict a check's totals to the slice."** An edge that skips a key has not vouched for it, but the device took "held" to cover all that it had claimed. The verdict now says "within your slices".
   The device remembers which keys went unchecked, and checks one when a row needs it.
+- **"Send all of a slice's bounds, unless their digest matches."** That is right for counts that rows look up, since a row that has just entered may have an old one. But a slice of a tally with 20,000 keys cost 903 KB whenever one changed.
+  The independent check found it. A key never changes slices, so the edge of the last sync sends only those that rose since.
 
 ## Beyond 256 KB
 
@@ -52,4 +54,29 @@ Seventeen planted bugs are each caught.
 
 ## Cost
 
-@COST@
+`driftwood-lab load workloads/NAME.toml --edges 5 --scale 0.12 --stretch 0.25 --edge-cores 4 --idle 1`, alternately, with seeds 83031 to 83033. Other cores of the machine were busy. Every list was right.
+The middle column is from an earlier commit, so other changes of that half hour are in the difference too.
+
+| | `storm.toml` | `targeted.toml`, at first | `targeted.toml`, reading ahead |
+|---|---|---|---|
+| Returns per CPU-second | 237, 221, 194 | 167, 162, 166 | 224, 206, 187 |
+| KB down for a return | 1,775, 1,826, 1,708 | | 96, 95, 90 |
+| An edge's memory at most, MB | 137, 138, 139 | | 154, 161, 161 |
+
+**The target for bytes, 120 KB, is met. That for CPU is missed by 4 to 7%.** We had guessed that a twentieth of the bytes would be cheaper by itself. But a whole view's return is mostly a pack, which goes by `sendfile`,
+and the upload and the handshake are the same for both. The workload also keeps the unsliced view, for its operator; what that costs was not measured.
+
+A slice's 2,000 rows lie all over the heap, and an edge that serves many slices has none of them in its cache. By our count that is 16,000 misses, which take 1.6 ms one after another, and 0.2 ms if they overlap.
+
+| Change | By itself, from `perf` of the edges |
+|---|---|
+| Read ahead of the loops over rows, dots and values | Nothing: 173 and 162 a CPU-second, against 165, on two busy cores. The time moved into the new loops. |
+| Read ahead in the index. Each campaign's list is a term of its own, with three misses in turn | 9% became 3.5%. 210 a CPU-second, against `storm.toml`'s 243. |
+| Touch a record's bytes with no loop, whose mispredicted end had let no misses overlap; and a value's absences | These were 5%. The table above has the rate. |
+
+A test that times one answer, with the cache emptied first, could tell none of this: like runs differed twofold, and its view has one term for each slice.
+Not tried: filing lists in an array by their numbers, a row's dots beside its hash, and one vector for the whole listing. The profile gives each 1 to 3%.
+
+**A first list** of a 5% slice is 369 KB. At 2 Mbit/s, with round trips of 40 to 200 ms, 120 installs took 1.85 s at p50 and 2.9 s at p99, and the slowest 3.8 s. The target was 2.5 s. The link alone explains 90% of it at p99.
+
+**The unsliced return** gave 206, 198 and 233 returns per CPU-second at `359c24dc`, and 213, 223 and 222 once slices had landed, with the other features of that hour.

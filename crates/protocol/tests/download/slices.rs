@@ -4,12 +4,14 @@
 //! `cargo test --release -p driftwood-protocol --test download slices -- --nocapture`
 
 use std::{
+    collections::BTreeMap,
     hint::black_box,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use driftwood_flow::{App, Claims};
+use driftwood_flow::{App, Claims, Row};
+use driftwood_lattice::Level;
 use driftwood_protocol::download::Progress;
 
 use crate::{
@@ -44,6 +46,35 @@ fn a_three_day_return_of_a_twentieth_takes_under_120_kb_at_any_edge() {
             let cost = measure(&format!("{name}, {which} edge"), phone, edge);
             assert!(cost.down_bytes < bytes_max && cost.requests <= 2, "{cost:?}");
         }
+    }
+}
+
+#[test]
+fn a_slice_of_a_tally_costs_only_the_keys_that_changed() {
+    let view = "CREATE VIEW own AS SELECT campaign, count FROM impressions WHERE campaign % 2 = auth.jwt()->>'game';
+        GRANT SELECT ON own TO phone;";
+    let app = Arc::new(App::from_sql(&[pinecrest().source(), view].concat()).unwrap());
+    let (mut edge, mut phone) = (Edge::new(&app, 1), Phone::new(&app, app.find("own").unwrap()));
+    let impressions = app.find("impressions").unwrap();
+    let mut counts = BTreeMap::new();
+    // The last round has other claims, whose keys changed before the phone's last sync.
+    for (count, keys, game, bytes) in
+        [(1, 0..4000, 0, 2000..100_000), (2, 3998..4002, 0, 0..200), (3, 0..1, 1, 2000..100_000)]
+    {
+        for key in keys {
+            edge.raise(impressions, key.into(), Level { up: count as u64, down: 0 });
+            counts.insert(key, count);
+        }
+        let claims = Claims::new("a").with("game", game);
+        phone.views.set_claims(&mut phone.disk, &claims);
+        let request = phone.request();
+        let piece = edge.publisher.answer_slice(&request, &claims, false).concat();
+        assert!(bytes.contains(&piece.len()), "{} bytes in round {count}", piece.len());
+        assert_eq!(phone.receive(&request, piece.into()), Progress::Done);
+
+        let own = counts.iter().filter(|(key, _)| *key % 2 == game);
+        let row = |(&key, &count): (&i64, &i64)| Row::new([key.into(), count.into()]);
+        assert_eq!(phone.rows(), Vec::from_iter(own.map(row)));
     }
 }
 

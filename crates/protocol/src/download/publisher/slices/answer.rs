@@ -76,8 +76,11 @@ impl SliceFeed {
         };
 
         let members = Members::find(asked, known, &self.rows, &mut self.codebook);
-        let mut bounds = self.bounds_of(&members.all, asked);
-        let digest = checksum(bounds.iter().map(|&slot| self.bounds.digest(slot))).to_le_bytes();
+        let mut bounds = self.looked_up(&members.all);
+        let scanned = asked.slices.scanned_keys(asked.claims);
+        let scanned = Vec::from_iter(scanned.iter().filter_map(|place| self.bounds.find(place)));
+        let digests = bounds.iter().chain(&scanned).map(|&slot| self.bounds.digest(slot));
+        let digest = checksum(digests).to_le_bytes();
 
         let budget_bytes = request.piece_bytes.min(Request::PIECE_BYTES_MAX) as usize;
         let mut writer = Writer::default();
@@ -93,8 +96,10 @@ impl SliceFeed {
             records
                 .extend(sent.iter().map(|it| self.record(it, &members.memberships, &mut writer)));
         }
-        // A row that has just entered may have an old count, so it is all of the bounds or none.
         if request.cursor.bounds != Some(digest) {
+            // A row that has just entered may look up an old count. A key never changes slices.
+            let had = tick.unwrap_or(0);
+            bounds.extend(scanned.into_iter().filter(|&slot| self.bounds.rose_after(slot, had)));
             bounds.retain(|&slot| self.bounds.digest(slot) != 0);
             records.extend(distinct(bounds).into_iter().map(|slot| self.bounds.record(slot)));
         }
@@ -155,14 +160,12 @@ impl SliceFeed {
         (unsent, sent)
     }
 
-    /// The slots of the bounds of the slice with these members. Some may repeat.
-    fn bounds_of(&self, members: &[Member], asked: Asked) -> Vec<u32> {
+    /// The slots of the bounds that these members look up. Some may repeat.
+    fn looked_up(&self, members: &[Member]) -> Vec<u32> {
         let mut slots = Vec::with_capacity(members.len());
         for &slot in members.iter().flat_map(|member| self.row(member).bounds()) {
             self.bounds.with_days(slot).for_each(|slot| slots.push(slot));
         }
-        let scanned = asked.slices.scanned_keys(asked.claims);
-        slots.extend(scanned.iter().filter_map(|place| self.bounds.find(place)));
         slots
     }
 

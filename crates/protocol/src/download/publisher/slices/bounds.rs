@@ -26,6 +26,8 @@ pub(super) struct Bounds {
 #[derive(Default)]
 struct Bound {
     level: Level,
+    /// When it last rose.
+    tick: u64,
     /// Its place in a round: the same on every edge.
     step: u16,
     shape: u32,
@@ -56,7 +58,13 @@ impl Bounds {
         std::iter::once(slot).chain(self.days.get(&slot).into_iter().flatten().copied())
     }
 
-    pub fn raise(&mut self, place: &(RelationId, Key), level: Level, codebook: &mut Codebook) {
+    pub fn raise(
+        &mut self,
+        place: &(RelationId, Key),
+        level: Level,
+        tick: u64,
+        codebook: &mut Codebook,
+    ) {
         let slot = self.slot(place.clone()) as usize;
         if let Some(any_day) = place.1.on_any_day().and_then(|key| self.find(&(place.0, key))) {
             let days = self.days.entry(any_day).or_default();
@@ -69,13 +77,17 @@ impl Bounds {
         let record = codebook.bound(place.0, &place.1, level);
         let step = BUCKETS + digest(Level::default()) as u16 % BUCKETS;
         let bytes = record.bytes.as_slice().into();
-        self.records[slot] = Bound { level, step, shape: record.shape, bytes };
+        self.records[slot] = Bound { level, tick, step, shape: record.shape, bytes };
         self.digests[slot] = digest(level).max(1);
     }
 
     #[inline]
     pub fn digest(&self, slot: u32) -> u64 {
         self.digests[slot as usize]
+    }
+
+    pub fn rose_after(&self, slot: u32, tick: u64) -> bool {
+        self.records[slot as usize].tick > tick
     }
 
     pub fn record(&self, slot: u32) -> SelectedRecord<'_> {

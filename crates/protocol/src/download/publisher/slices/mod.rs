@@ -81,7 +81,7 @@ impl SliceFeed {
             row.values().iter().for_each(|&slot| self.values.release(slot, self.tick));
         }
         for (place, &level) in &delta.bounds {
-            self.bounds.raise(place, level, &mut self.codebook);
+            self.bounds.raise(place, level, self.tick, &mut self.codebook);
         }
     }
 
