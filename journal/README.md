@@ -61,7 +61,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [performance](figures/performance.md), [scale](figures/scale.md): the series of measurements behind the current figures
 - [exact-counts-costs](exact-counts-costs.md): what exact counts cost a return, together and step by step
 - [baseline](baseline.md), [comparing](comparing.md): what we measure against
-- [counting](counting.md), [commits](commits.md), [counting-less](counting-less.md), [write-path](write-path.md): the upload, and the shell
+- [counting](counting.md), [commits](commits.md), [counting-less](counting-less.md), [counting-in-cold-memory](counting-in-cold-memory.md), [write-path](write-path.md): the upload, and the shell
 - [redo-log](redo-log.md): a log in front of SQLite, and one wait for a group of syncs in place of three
 - [download-bytes](download-bytes.md), [packs](packs.md), [shared-segments](shared-segments.md), [view-or-inputs](view-or-inputs.md): the download
 - [phone](phone.md): a real phone's time, memory and disk

@@ -1,5 +1,7 @@
 # The return again: headroom, and what did not pay
 
+An edit no longer shows everything: see [counting-in-cold-memory.md](counting-in-cold-memory.md).
+
 Follows [counting.md](counting.md) and [commits.md](commits.md). All figures are ours. *AMD* is a 32-core machine that ran nothing else, on a host with other tenants.
 Each figure is one run of 10 to 15 s, and like runs differed by up to a tenth. In one series the host took so much of the cores that we threw its timings away.
 

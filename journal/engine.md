@@ -1,5 +1,7 @@
 # The engine's speed and memory
 
+`raise_all` has since become `raise_counts`: see [counting-in-cold-memory.md](counting-in-cold-memory.md).
+
 ## The problem
 
 With 40,000 campaigns and 12,000 contracts, beside differential-dataflow: a toggle no slower, a batch of 2,200 counters in a quarter of its time,
