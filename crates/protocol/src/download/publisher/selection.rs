@@ -56,15 +56,11 @@ pub(super) fn sorted_by_group<'a>(
 }
 
 impl Feed {
-    /// Whether the rows and values that came after `tick`, and the bounds after `bounds_tick`, take less than `bytes_max`.
-    pub fn has_less_after(&self, tick: u64, bounds_tick: u64, bytes_max: usize) -> bool {
-        let flat_bytes = self.rows.own_bytes_after(tick)
+    /// At least the size of the rows and values that came after `tick`, and of the bounds after `bounds_tick`.
+    pub fn bytes_after(&self, tick: u64, bounds_tick: u64) -> usize {
+        self.rows.own_bytes_after(tick)
             + self.bounds.own_bytes_after(bounds_tick)
-            + self.values.log.own_bytes_after(tick);
-        let add = |sum: usize, value: &Entry<Stay>| {
-            Some(sum + value.cargo.tail().len()).filter(|&sum| sum < bytes_max)
-        };
-        flat_bytes < bytes_max && self.values.log.after(tick).try_fold(flat_bytes, add).is_some()
+            + self.values.bytes_after(tick)
     }
 
     /// Adds the values that came after the tick `had`, and that the device `lacks`.

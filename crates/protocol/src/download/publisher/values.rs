@@ -29,6 +29,8 @@ pub(super) struct Values {
     present: HashMap<NumberedDot, (u64, u32, Value)>,
     /// The last absence of each is still open.
     gone: BTreeMap<NumberedDot, Absences>,
+    /// The size of all that have ever been added.
+    added_bytes: u64,
 }
 
 /// A value, while it is in the relation.
@@ -36,6 +38,8 @@ pub(super) struct Values {
 pub(super) struct Stay {
     value: Value,
     absences: Absences,
+    /// [`Values::added_bytes`], just before it came.
+    bytes_before: u64,
 }
 
 impl Cargo for Stay {
@@ -75,7 +79,15 @@ impl Values {
             absences.remove(1);
         }
         self.present.insert(name, (tick, 1, value.clone()));
-        self.log.push(tick, hash, record, &[], name, Stay { value: value.clone(), absences });
+        let stay = Stay { value: value.clone(), absences, bytes_before: self.added_bytes };
+        self.added_bytes += (record.bytes.len() + stay.tail().len()) as u64;
+        self.log.push(tick, hash, record, &[], name, stay);
+    }
+
+    /// At least the size of the values that came after `tick`.
+    pub fn bytes_after(&self, tick: u64) -> usize {
+        let first = self.log.after(tick).next();
+        first.map_or(0, |value| (self.added_bytes - value.cargo.bytes_before) as usize)
     }
 
     /// Counts one use less, and says whether that was the last.

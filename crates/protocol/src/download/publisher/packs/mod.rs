@@ -37,7 +37,7 @@ const AGE_PER_STOPGAP: u64 = 2;
 const AGE_PER_BORROWED: u64 = 16;
 /// A pack that can wait is made once so many answers have been given since the last, or a round has begun.
 const ANSWERS_PER_PACK: u32 = 16;
-/// How many bytes of packs may be made in a round of 0.8 s, which is about 2% of a core.
+/// How many bytes of packs may be made in a round of 0.8 s, which is 2 to 3% of a core.
 const ROUND_BYTES: u64 = 2 << 20;
 /// How many may be made at once, and so the size of the largest pack.
 const BURST_BYTES: u64 = PACKS_KEPT_BYTES / 3;
@@ -172,7 +172,7 @@ impl Packs {
         let (now, time, gap) = (seen.len(), known.len(), packer.sizes.checkpoint_edits);
         let least_bytes = packer.sizes.least_bytes;
         if now - time < gap
-            || moment.is_some_and(|it| feed.has_less_after(it.had, tick.unwrap_or(0), least_bytes))
+            || moment.is_some_and(|it| feed.bytes_after(it.had, tick.unwrap_or(0)) < least_bytes)
         {
             return None;
         }
