@@ -1,22 +1,36 @@
 //! The large values that a device has, by name.
 //!
-//! Invariant: each of them is on the disk too. Cost: one hash probe to find or add a name, and all
+//! Invariant: each of them is in the applied pieces on the disk, and [`spares`] are only there.
+//! Cost: one hash probe to find or add a name, and all
 //! of them to drop any number.
 
-use driftwood_flow::{DenseMap, Value};
-use driftwood_lattice::Dot;
+use driftwood_flow::{DenseMap, Type, Value};
+use driftwood_lattice::{Dot, DotProbe};
+use foldhash::HashSet;
 
-use crate::download::{format::string, spares};
+use super::archive::Archive;
+use crate::{
+    Storage,
+    download::{DownloadError, Item, format::string, spares},
+};
 
-/// The spares are chosen again once one value in so many is new.
+/// Unused values leave memory once one value in so many is new.
 const SWEEP_SHARE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Names {
     values: DenseMap<Dot, Value>,
     added_since_sweep: usize,
-    /// The size of the [`spares`], when they were last chosen.
-    pub spare_bytes: usize,
+    /// Some may be in `values` too, if they have come back.
+    spares: DenseMap<Dot, Spare>,
+    /// The size of the others, as of the last sweep or snapshot.
+    spare_bytes: usize,
+}
+
+/// What is remembered of a value that no row uses.
+struct Spare {
+    bytes: u32,
+    is_text: bool,
 }
 
 impl Names {
@@ -49,33 +63,89 @@ impl Names {
         self.added_since_sweep > self.len() / SWEEP_SHARE
     }
 
-    /// Drops the values that no row uses, but for those `wanted`, and the spares. An edge sends a value
-    /// again if a row comes to need it.
-    pub fn sweep(&mut self, wanted: &[Dot], arriving_bytes: usize) {
-        self.added_since_sweep = 0;
-        let mut is_kept = self.flags(wanted.iter().copied());
-        for (is_kept, (_, value)) in is_kept.iter_mut().zip(self.values.entries()) {
-            *is_kept |= value.is_shared();
-        }
-        self.choose_spares(&is_kept, arriving_bytes)
-            .into_iter()
-            .for_each(|place| is_kept[place] = true);
-        self.retain(|place, _, _| is_kept[place]);
+    /// Drops the values and the spares whose names are `dead`.
+    pub fn drop_dead(&mut self, dead: &DotProbe) {
+        self.values.retain(|(name, _)| !dead.contains(*name));
+        self.spares.retain(|(name, _)| !dead.contains(*name));
     }
 
-    /// The places of the unused values that there is room for. Those that came last are preferred.
-    pub fn choose_spares(&mut self, is_used: &[bool], arriving_bytes: usize) -> Vec<usize> {
+    /// Makes spares of the values that no row uses, but for those `wanted`.
+    pub fn sweep(&mut self, wanted: &[Dot]) {
+        self.added_since_sweep = 0;
+        let mut is_used = self.flags(wanted.iter().copied());
+        for (is_used, (_, value)) in is_used.iter_mut().zip(self.values.entries()) {
+            *is_used |= value.is_shared();
+        }
+        self.keep_only(&is_used, (0..is_used.len()).filter(|&place| !is_used[place]));
+    }
+
+    /// Follows a snapshot, which has the values that are used, and the spares at these `places`.
+    pub fn follow_snapshot(&mut self, is_used: &[bool], places: Vec<usize>) {
+        self.spares = DenseMap::default();
+        self.keep_only(is_used, places.into_iter());
+    }
+
+    /// Drops all unused values from memory, and remembers those at `places` as spares.
+    fn keep_only(&mut self, is_used: &[bool], places: impl Iterator<Item = usize>) {
+        for (name, value) in places.map(|place| &self.values.entries()[place]) {
+            if self.spares.get(name).is_none() {
+                let bytes = string(value).map_or(0, <[u8]>::len) as u32;
+                self.spares.insert_new(*name, Spare { bytes, is_text: value.as_text().is_some() });
+            }
+        }
+        self.retain(|place, _, _| is_used[place]);
+        self.spares.retain(|(name, _)| self.values.get(name).is_none());
+        self.spare_bytes = self.spares.entries().iter().map(|(_, it)| it.bytes as usize).sum();
+    }
+
+    pub fn spare_bytes(&self) -> usize {
+        self.spare_bytes
+    }
+
+    /// The type of the spare with this name, if there is one.
+    pub fn spare_type(&self, name: Dot) -> Option<Type> {
+        self.spares.get(&name).map(|it| if it.is_text { Type::Text } else { Type::Bytes })
+    }
+
+    pub fn spare_names(&self) -> Vec<Dot> {
+        self.spares.keys().copied().collect()
+    }
+
+    /// Reads those of the `wanted` values that are only on the disk. If any is, that takes a pass over the archive.
+    pub fn load(
+        &mut self,
+        disk: &mut dyn Storage,
+        archive: &Archive,
+        wanted: &[Dot],
+    ) -> Result<(), DownloadError> {
+        let mut wanted =
+            HashSet::from_iter(wanted.iter().filter(|&&name| self.get(name).is_none()));
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        archive.read(disk, archive.applied(), |piece| {
+            piece.visit(|item| {
+                if let Item::Value { name, value } = item
+                    && wanted.remove(&name)
+                {
+                    self.add(name, value.to_value().unwrap_or_default());
+                }
+            })
+        })
+    }
+
+    /// The places of the unused values that there is room for. Older spares were loaded last, and so give way.
+    pub fn choose_spares(&self, is_used: &[bool], arriving_bytes: usize) -> Vec<usize> {
         let bytes = |place: usize| string(&self.values.entries()[place].1).map_or(0, <[u8]>::len);
         let used = (0..self.len()).filter(|&place| is_used[place]);
         let used_bytes = arriving_bytes + used.map(bytes).sum::<usize>();
         let (mut chosen, mut spare_bytes) = (Vec::new(), 0);
-        for place in (0..self.len()).rev().filter(|&place| !is_used[place]) {
+        for place in (0..self.len()).filter(|&place| !is_used[place]) {
             if spare_bytes + bytes(place) <= spares::room_bytes(used_bytes) {
                 spare_bytes += bytes(place);
                 chosen.push(place);
             }
         }
-        self.spare_bytes = spare_bytes;
         chosen
     }
 
@@ -92,7 +162,7 @@ impl Names {
     }
 
     /// Asks of each place, with its name and value, whether to keep it.
-    pub fn retain(&mut self, mut keep: impl FnMut(usize, Dot, &Value) -> bool) {
+    fn retain(&mut self, mut keep: impl FnMut(usize, Dot, &Value) -> bool) {
         let mut places = 0..;
         self.values.retain(|(name, value)| places.next().is_some_and(|at| keep(at, *name, value)));
     }

@@ -30,7 +30,6 @@ pub(super) fn write(
     keeps_spares: bool,
 ) {
     archive.drop_applied(disk);
-    names.spare_bytes = 0;
     let (removed_dots, _) = encode_removed_dots(state.dead().runs(), usize::MAX);
     let (codebook, writer) = (Codebook::default(), Writer::new(vec![removed_dots]));
     let kept = names.flags(coming.brought());
@@ -38,7 +37,7 @@ pub(super) fn write(
     for (carrier, derivations) in state.carriers().enumerate() {
         for Derivation { row, support } in derivations {
             let support = support.dots();
-            let cells = || support.iter().filter_map(|&dot| Some((dot, snapshot.names.get(dot)?)));
+            let cells = || support.iter().filter_map(|&dot| Some((dot, names.get(dot)?)));
             let record = snapshot.codebook.derivation(carrier, row, &support, cells);
             snapshot.add(&record, &support);
         }
@@ -47,11 +46,11 @@ pub(super) fn write(
         snapshot.add_value(name);
         snapshot.flush_if_full();
     }
-    if keeps_spares {
-        for place in snapshot.names.choose_spares(&snapshot.kept, coming.brought_bytes) {
-            snapshot.add_value(snapshot.names.name(place));
-            snapshot.flush_if_full();
-        }
+    let is_used = snapshot.kept.clone();
+    let spares = keeps_spares.then(|| names.choose_spares(&is_used, coming.brought_bytes));
+    for &place in spares.iter().flatten() {
+        snapshot.add_value(names.name(place));
+        snapshot.flush_if_full();
     }
     for &(loser, winner) in state.shadows() {
         let record = snapshot.codebook.shadow(loser, winner);
@@ -62,8 +61,7 @@ pub(super) fn write(
         snapshot.add(&record, &[]);
     }
     snapshot.flush();
-    let kept = snapshot.kept;
-    names.retain(|place, _, _| kept[place]);
+    names.follow_snapshot(&is_used, spares.unwrap_or_default());
 }
 
 struct Snapshot<'a> {
@@ -71,7 +69,7 @@ struct Snapshot<'a> {
     archive: &'a mut Archive,
     codebook: Codebook,
     writer: Writer,
-    names: &'a mut Names,
+    names: &'a Names,
     /// Whether each of the names is on the disk, or is about to be.
     kept: Vec<bool>,
 }

@@ -255,7 +255,7 @@ impl Subscription {
     }
 
     pub fn spare_bytes(&self) -> u32 {
-        self.names.spare_bytes as u32
+        self.names.spare_bytes().try_into().unwrap_or(u32::MAX)
     }
 
     pub fn begin_sync(&mut self) {
@@ -508,9 +508,16 @@ impl Subscription {
         let (removed_dots, has_removed_dots) =
             merge_removed_dots(holder, relation, &mut survey, &mut self.names);
         let takes_snapshot = needs_snapshot || archive.would_bloat(bytes);
+        // A state that is replaced may have had rows which the device can no longer read.
+        let keeps_spares = !needs_snapshot;
+        let mut wanted = survey.reused().to_vec();
+        if takes_snapshot && keeps_spares {
+            wanted.append(&mut self.names.spare_names());
+        }
+        self.names.load(disk, archive, &wanted)?;
+        drop(wanted);
         if takes_snapshot {
-            // A state that is replaced may have had rows which the device can no longer read.
-            let (state, keeps_spares) = (holder.state(relation), !needs_snapshot);
+            let state = holder.state(relation);
             snapshot::write(disk, archive, state, &mut self.names, &survey, keeps_spares);
         }
         drop(survey);

@@ -63,7 +63,16 @@ impl Survey {
                             later.reused.push(name);
                             Some(value.type_of())
                         }
-                        None => self.brought.get(&name).or(later.brought.get(&name)).copied(),
+                        None => {
+                            let brought = self.brought.get(&name).or(later.brought.get(&name));
+                            let spare = || {
+                                held.names
+                                    .spare_type(name)
+                                    .inspect(|_| later.reused.push(name))
+                                    .map(Some)
+                            };
+                            brought.copied().or_else(spare)
+                        }
                     };
                     match type_of(field).or_else(|name| known(name).ok_or(name)) {
                         Ok(ty) => fits &= held.shape.fits_column(carrier, column, ty),
@@ -106,9 +115,9 @@ impl Survey {
 
     /// Drops the `names` that are of no more use. Call it once the holder has merged the removed dots.
     pub fn make_room(&self, names: &mut Names, dead: &DotProbe) {
-        names.retain(|_, name, _| !dead.contains(name));
+        names.drop_dead(dead);
         if names.is_sweep_due(self.brought.len()) {
-            names.sweep(&self.reused, self.brought_bytes);
+            names.sweep(&self.reused);
         }
     }
 

@@ -73,7 +73,7 @@ impl<'a> Update<'a> {
             }
         }
         match self.is_restoring {
-            true => self.names.sweep(&[], 0),
+            true => self.names.sweep(&[]),
             false => self.names.drop_unused_from(self.old_names),
         }
         let carriers = self.carriers.into_iter().map(in_order).collect();
