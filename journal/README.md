@@ -65,6 +65,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [redo-log](redo-log.md): a log in front of SQLite, and one wait for a group of syncs in place of three
 - [download-bytes](download-bytes.md), [packs](packs.md), [shared-segments](shared-segments.md), [view-or-inputs](view-or-inputs.md): the download
 - [phone](phone.md): a real phone's time, memory and disk
+- [cheaper-replies](cheaper-replies.md), [fewer-bytes](fewer-bytes.md): tails that grow, packs in columns, and the payloads that a phone keeps
 - [fetching-packs](fetching-packs.md): a device between a cache, an edge and a link that drops
 
 **Checks, and the bugs that they found**

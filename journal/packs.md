@@ -2,6 +2,8 @@
 
 **Overturns** the choice in [shared-segments](shared-segments.md) for large downloads. Segments then went altogether: a small download, a tail, and whatever has no pack are built for each phone.
 
+**Partly overturned:** [wiped edges now make packs, and tails are kept](cheaper-replies.md), and [a phone keeps payloads](fewer-bytes.md).
+
 ## The problem
 
 A return was one reply of 1.8 MB, cut for one cursor and encrypted for one connection. A review measured what that does on real links.
