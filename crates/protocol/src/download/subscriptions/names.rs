@@ -5,7 +5,7 @@
 //! of them to drop any number.
 
 use driftwood_flow::{DenseMap, Type, Value};
-use driftwood_lattice::{Dot, DotProbe};
+use driftwood_lattice::{Dot, DotProbe, DotSet, Lattice};
 use foldhash::HashSet;
 
 use super::archive::Archive;
@@ -21,16 +21,10 @@ const SWEEP_SHARE: usize = 16;
 pub(super) struct Names {
     values: DenseMap<Dot, Value>,
     added_since_sweep: usize,
-    /// Some may be in `values` too, if they have come back.
-    spares: DenseMap<Dot, Spare>,
-    /// The size of the others, as of the last sweep or snapshot.
+    /// The names of the spare bytes, and of the spare text. Some may be in `values` too, if they have come back.
+    spares: [DotSet; 2],
+    /// About the size of the others, as of the last sweep or snapshot.
     spare_bytes: usize,
-}
-
-/// What is remembered of a value that no row uses.
-struct Spare {
-    bytes: u32,
-    is_text: bool,
 }
 
 impl Names {
@@ -66,7 +60,7 @@ impl Names {
     /// Drops the values and the spares whose names are `dead`.
     pub fn drop_dead(&mut self, dead: &DotProbe) {
         self.values.retain(|(name, _)| !dead.contains(*name));
-        self.spares.retain(|(name, _)| !dead.contains(*name));
+        self.drop_spares(|_, name| dead.contains(name));
     }
 
     /// Makes spares of the values that no row uses, but for those `wanted`.
@@ -81,21 +75,33 @@ impl Names {
 
     /// Follows a snapshot, which has the values that are used, and the spares at these `places`.
     pub fn follow_snapshot(&mut self, is_used: &[bool], places: Vec<usize>) {
-        self.spares = DenseMap::default();
+        (self.spares, self.spare_bytes) = Default::default();
         self.keep_only(is_used, places.into_iter());
     }
 
     /// Drops all unused values from memory, and remembers those at `places` as spares.
     fn keep_only(&mut self, is_used: &[bool], places: impl Iterator<Item = usize>) {
+        self.drop_spares(|names, name| names.get(name).is_some());
+        let mut names = [Vec::new(), Vec::new()];
         for (name, value) in places.map(|place| &self.values.entries()[place]) {
-            if self.spares.get(name).is_none() {
-                let bytes = string(value).map_or(0, <[u8]>::len) as u32;
-                self.spares.insert_new(*name, Spare { bytes, is_text: value.as_text().is_some() });
-            }
+            names[usize::from(value.as_text().is_some())].push(*name);
+            self.spare_bytes += string(value).map_or(0, <[u8]>::len);
+        }
+        for (spares, mut names) in self.spares.iter_mut().zip(names) {
+            names.sort_unstable();
+            spares.merge(&names.into_iter().collect());
         }
         self.retain(|place, _, _| is_used[place]);
-        self.spares.retain(|(name, _)| self.values.get(name).is_none());
-        self.spare_bytes = self.spares.entries().iter().map(|(_, it)| it.bytes as usize).sum();
+    }
+
+    /// Sizes are not kept, so each spare that goes is taken to have the mean.
+    fn drop_spares(&mut self, goes: impl Fn(&Self, Dot) -> bool) {
+        let gone = DotSet::from_iter(self.spare_names().filter(|&name| goes(self, name)));
+        if !gone.is_empty() {
+            let count: u64 = self.spares.iter().map(DotSet::len).sum();
+            self.spare_bytes -= (self.spare_bytes as u64 * gone.len() / count) as usize;
+            self.spares = self.spares.each_ref().map(|spares| spares.difference(&gone));
+        }
     }
 
     pub fn spare_bytes(&self) -> usize {
@@ -104,11 +110,12 @@ impl Names {
 
     /// The type of the spare with this name, if there is one.
     pub fn spare_type(&self, name: Dot) -> Option<Type> {
-        self.spares.get(&name).map(|it| if it.is_text { Type::Text } else { Type::Bytes })
+        let mut sets = self.spares.iter().zip([Type::Bytes, Type::Text]);
+        sets.find_map(|(spares, ty)| spares.contains(name).then_some(ty))
     }
 
-    pub fn spare_names(&self) -> Vec<Dot> {
-        self.spares.keys().copied().collect()
+    pub fn spare_names(&self) -> impl Iterator<Item = Dot> {
+        self.spares.iter().flat_map(DotSet::iter)
     }
 
     /// Reads those of the `wanted` values that are only on the disk. If any is, that takes a pass over the archive.

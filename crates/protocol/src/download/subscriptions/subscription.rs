@@ -512,7 +512,7 @@ impl Subscription {
         let keeps_spares = !needs_snapshot;
         let mut wanted = survey.reused().to_vec();
         if takes_snapshot && keeps_spares {
-            wanted.append(&mut self.names.spare_names());
+            wanted.extend(self.names.spare_names());
         }
         self.names.load(disk, archive, &wanted)?;
         drop(wanted);
