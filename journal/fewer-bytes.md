@@ -55,8 +55,11 @@ for those that it lacks, as it always could. That needs no feature, since an edg
 | Memory at the peak, MB; the target is 40 | 39.8 | 41.4 | 40.5 |
 | Disk at the peak, MB; the target is 20 | 17.6 | 19.7 | 19.8 |
 
+So in this build **memory is half a MB over its target.** We guessed that the map of spares held the rest, but sets of dots in its place gave 40.5 again.
+A snapshot loads every spare for a moment, and expanded parts are larger than packed ones. We have not shown that either is the cause.
+
 ## Not done
 
 - **A changed cap as a patch** of the row that the phone has. We put it at 47 KB a return. A piece could then not be read without the phone's rows, and a phone that lacks the row would need a way to ask.
 - **Only the removed dots since the checkpoint:** about 20 KB. Checkpoints would have to store them.
-- Nothing that we found comes near 26 KB. The 19,866 rows alone name about 30,000 dots.
+- Nothing that we found comes near 26 KB. The dots of the rows alone take over 100 KB.
