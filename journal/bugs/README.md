@@ -154,6 +154,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A device's folder from the last release would not have opened](version-3-folders.md)
 - [Views that grew after their file was applied could use up an edge's memory together](views-that-grow-together.md)
 - [An edge that was far behind answered reads as if it were not](stale-counts-at-a-slow-edge.md)
+- [A late batch took a total past the barrier](late-batch-passed-the-barrier.md)
 - [One `why` could use up an edge's memory](why-memory.md)
 - [One update of a wide row stopped its edge for half a minute](wide-update.md)
 - [A link's window forgot what was queued whenever the peer's run changed](window-forgot-its-queue.md)

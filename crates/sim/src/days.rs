@@ -125,6 +125,8 @@ impl World {
     }
 
     pub fn check_days_on_phone(&mut self, number: usize) -> Result<()> {
+        let agreed = self.phones[number].device.holder().calendar().agreed;
+        ensure!(agreed <= self.true_day().map(date), "phone {number} closes days by {agreed:?}");
         let Phone { device, folder, .. } = &mut self.phones[number];
         let Some(today) = device.holder().calendar().today else { return Ok(()) };
         folder

@@ -62,7 +62,16 @@ impl Edges {
 
     /// Starts the edge that `options` names.
     pub fn start_with(&mut self, options: &ServeOptions) {
-        self.servers[usize::from(options.edge)] = Some(Server::start(options).unwrap());
+        // A process that another test is starting holds a stopped edge's sockets until it runs its program.
+        let mut started = Server::start(options);
+        crate::within(std::time::Duration::from_secs(10), "the edge's ports are free", || {
+            let is_taken = matches!(started, Err(driftwood_edge::ServeError::Listen(..)));
+            if is_taken {
+                started = Server::start(options);
+            }
+            !is_taken
+        });
+        self.servers[usize::from(options.edge)] = Some(started.unwrap());
     }
 
     /// Stops an edge gracefully.

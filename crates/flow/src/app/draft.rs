@@ -88,10 +88,9 @@ impl Draft {
             let advice = "export a GROW ONLY SET, or copy this one with `driftwood export NAME`";
             return Err(refuse(name, ("has removals, which the export does not follow", advice)));
         }
-        let system_columns = ["tableoid", "xmin", "cmin", "xmax", "cmax", "ctid"];
+        let system_columns = ["tableoid", "xmin", "cmin", "xmax", "cmax", "ctid", "driftwood_row"];
         if export != Export::Never && columns.iter().any(|it| system_columns.contains(&&*it.name)) {
-            let problem =
-                "has a column that is named as one of PostgreSQL's own, such as xmin or ctid";
+            let problem = "has a column that is named as the export's or PostgreSQL's own, such as xmin or ctid";
             return Err(refuse(
                 name,
                 (problem, "rename it, so that the export can make its table"),

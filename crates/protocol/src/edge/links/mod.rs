@@ -353,7 +353,7 @@ impl Links {
     }
 
     /// Puts the totals of this turn behind `barrier`, and sends all those that `clear` lets go. That
-    /// is given each message's receiver and barrier, and how long it has waited.
+    /// is given each message with its receiver and barrier, and how long it has waited.
     ///
     /// They wait for as long as it takes, or behind a slow mate none would ever go. Their senders
     /// make no second one of a topic meanwhile.
@@ -362,7 +362,7 @@ impl Links {
         barrier: u64,
         now: Millis,
         mut evidence_for: impl FnMut(EdgeId, &Message) -> Vec<Evidence>,
-        mut clear: impl FnMut(&Self, EdgeId, u64, Millis) -> Clearance,
+        mut clear: impl FnMut(&Self, EdgeId, &Message, u64, Millis) -> Clearance,
     ) {
         let counted = self.counted.drain(..);
         self.withheld.extend(counted.map(|(to, message)| Withheld {
@@ -374,7 +374,7 @@ impl Links {
         }));
         for held in std::mem::take(&mut self.withheld) {
             let waited_ms = now - held.since;
-            match clear(self, held.to, held.barrier, waited_ms) {
+            match clear(self, held.to, &held.message, held.barrier, waited_ms) {
                 Clearance::Free => {
                     self.send_resting(held.to, held.message, None, held.evidence, now)
                 }

@@ -83,6 +83,16 @@ impl Holding {
 }
 
 impl Offered {
+    /// The batch, if it names [totals that it is late for](Batch::under).
+    pub(in crate::edge::ledger) fn late_batch(&self) -> Option<BatchId> {
+        match self {
+            Self::Id(_) | Self::Held(_) | Self::Durable(_) => None,
+            Self::Batch(batch) | Self::Admitted(batch, _) | Self::Inquiry(batch) => {
+                (!batch.under.is_empty()).then_some(batch.id)
+            }
+        }
+    }
+
     fn bytes(&self) -> usize {
         match self {
             Self::Id(_) | Self::Held(_) | Self::Durable(_) => size_of::<BatchId>(),
@@ -398,7 +408,15 @@ impl Ledgers {
                     bytes += offer.bytes();
                     message.push(offer);
                 }
-                io.send(to, Message::Offer(io.links.session(to), message));
+                // The receiver hears the totals in a late batch, so those must pass the barrier.
+                let (late, plain): (Vec<_>, Vec<_>) =
+                    message.into_iter().partition(|it| it.late_batch().is_some());
+                if !plain.is_empty() {
+                    io.send(to, Message::Offer(io.links.session(to), plain));
+                }
+                if !late.is_empty() {
+                    io.links.send_totals(to, Message::Offer(io.links.session(to), late));
+                }
             }
         }
         for book in self.books.values_mut() {

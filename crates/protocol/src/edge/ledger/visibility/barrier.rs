@@ -298,11 +298,23 @@ impl Ledgers {
         if self.barrier.is_marked && self.barrier.ledgers().all(|it| self.keeps(it)) {
             self.mark_carried(false, io.disk);
         }
-        let Barrier { exposed, receivers, next_place, .. } = &mut self.barrier;
+        let Barrier { exposed, places, receivers, next_place, .. } = &mut self.barrier;
         let (now, piece_bytes) = (io.now, self.tuning.piece_bytes);
         let evidence = |to, message: &Message| tree.evidence_for(message.totals(to, &tree.shape));
-        io.links.release(*next_place, now, evidence, |links, to, place, waited_ms| {
-            if exposed.range(..place).next().is_none() {
+        io.links.release(*next_place, now, evidence, |links, to, message, place, waited_ms| {
+            // Late batches go in turn, or each would wait for the others, and for itself.
+            let first_offered = match message {
+                Message::Offer(_, offers) => {
+                    let own = offers.iter().filter_map(|it| places.get(&it.late_batch()?));
+                    Some(own.min().copied().unwrap_or(0))
+                }
+                _ => None,
+            };
+            let is_awaited = |&(&at, it): &(&u64, &Exposed)| {
+                first_offered.is_none_or(|first| at < first)
+                    || self.pending.get(it.id).is_some_and(|held| !held.is_late)
+            };
+            if !exposed.range(..place).any(|it| is_awaited(&it)) {
                 return Clearance::Free;
             }
             let is_lacked = |id| !links.confirmations.holders(id).any(|it| it == to);
@@ -311,14 +323,18 @@ impl Ledgers {
             *first_lacked = lacked.map_or(*next_place, |(&place, _)| place);
             // Totals that rest on the receiver hold up its own, so a third disk is given its chance.
             let is_overdue = waited_ms >= DETOUR_MS;
-            let has_no_third = is_overdue || links.alive(now).all(|it| it == to);
+            let has_no_third =
+                is_overdue || first_offered.is_some() || links.alive(now).all(|it| it == to);
             if !has_no_third || links.may_be_dead(to) {
                 return Clearance::Held;
             }
             // A slow receiver takes long to confirm what it is sent. A few batches go with the totals.
             let (mut enclosed, mut room_bytes) =
                 (Vec::new(), if is_overdue { piece_bytes } else { 0 });
-            let before = exposed.range((*first_lacked).min(place)..place).map(|(_, it)| it.id);
+            let before = exposed
+                .range((*first_lacked).min(place)..place)
+                .filter(is_awaited)
+                .map(|(_, it)| it.id);
             for id in before.filter(|&id| is_lacked(id)) {
                 match self.pending.get(id).map(Held::body_bytes) {
                     Some(bytes) if bytes + size_of::<Batch>() <= room_bytes => {
