@@ -189,6 +189,31 @@ def refuse_a_write(history):
     _last(history, op="write", ok=True).update(ok=False, error="behind", why="")
 
 
+def _refuse_as_behind(history, op, since_pause_s, at=None):
+    """At an edge with no other excuse, which has shown no write."""
+    at = at or _last(history, op="write", ok=True)["start"]
+    edge, resumed = {"node": "Z", "life": 0}, at - since_pause_s
+    refusal = {"ok": False, "error": "catching_up", "why": "this edge is behind the others"}
+    history.append({"op": "fault", "kind": "resume", "start": resumed, "end": resumed, **edge})
+    history.append({"op": op, "update": {"id": 0, "kind": "add"}, "start": at, "end": at, **edge, **refusal})
+
+
+def refuse_long_after_a_pause(history):
+    _refuse_as_behind(history, "read", 3.1)
+
+
+def refuse_a_write_after_a_pause(history):
+    _refuse_as_behind(history, "write", 1)
+
+
+def refuse_with_nothing_old_to_lack(history):
+    _refuse_as_behind(history, "read", 1, next(e for e in history if e["op"] == "quiet")["start"] + 3.9)
+
+
+def refuse_just_after_a_pause(history):
+    _refuse_as_behind(history, "read", 1)
+
+
 def refuse_a_phone(history):
     adds = (e for e in history if e["op"] == "record" and e["ok"])
     next(adds).update(ok=False, error="Unavailable")
@@ -293,7 +318,13 @@ LIES = {
     "read_tokens": (ignore_a_token,),
     "current_is_right": (empty_a_current_list, keep_an_old_ad),
     "stops_at_cap": (run_past_a_cap,),
-    "never_refused": (refuse_a_write, refuse_a_phone),
+    "never_refused": (
+        refuse_a_write,
+        refuse_a_phone,
+        refuse_long_after_a_pause,
+        refuse_a_write_after_a_pause,
+        refuse_with_nothing_old_to_lack,
+    ),
     "only_safe": (call_one_disk_safe, call_a_phones_one_disk_safe),
     "commands_end": (fail_a_command,),
     "streams": (skip_a_change,),
@@ -321,7 +352,7 @@ def doctor(history):
         for lie in lies:
             right.append(check in alarms(lie))
             print("caught" if right[-1] else "MISSED", lie.__name__, "by", check, flush=True)
-    for truth in (pass_a_row_once, reset_before_a_second_commit):
+    for truth in (pass_a_row_once, reset_before_a_second_commit, refuse_just_after_a_pause):
         right.append(not alarms(truth))
         print("allowed" if right[-1] else "FALSE ALARM", truth.__name__, flush=True)
     return all(right)

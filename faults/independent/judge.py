@@ -406,8 +406,28 @@ class Judge:
                     and (had.was_behind or node in self.behind)
                 )
                 or (error in ("catching_up", "disk_full", "unavailable") and node in self.was_full)
+                or self.fell_behind(entry, had)
             )
         self.expect(excused, "never_refused", entry, f"{error} {entry.get('why', '')}")
+
+    def fell_behind(self, entry, had):
+        """An edge may refuse reads for 3 s after its own pause, if it may lack a write that is 4 s old."""
+        if entry["op"] not in ("read", "token_read") or "behind the others" not in entry["why"]:
+            return False
+        was_paused = any(
+            e.get("kind") == "resume"
+            and (e["node"], e["life"]) == (entry["node"], entry["life"])
+            and entry["start"] - 3 < e["start"] < entry["end"]
+            for e in self.history
+        )
+
+        def is_unseen(update):
+            if "amounts" in update:
+                return update["id"] not in had.adds and not times_counted(update, had.counts)
+            return update["id"] not in had.edits | had.dead
+
+        old = (n for n in self.since_agreement if self.began.get(n, NEVER) < entry["end"] - 4)
+        return was_paused and any(is_unseen(self.updates[n]) for n in old)
 
     def may_lack_its_row(self, entry, had):
         update = entry["update"]
