@@ -35,7 +35,7 @@ class Judge:
         self.writes = {e["update"]["id"]: e for e in self.history if "update" in e and e["ok"] is not False}
         self.edits = [write for write in self.writes.values() if write["update"]["kind"] != "play"]
         self.plays = {w["update"]["mark"]: w for w in self.writes.values() if w["update"]["kind"] == "play"}
-        self.authors = {write["update"]["mark"]: write["node"] for write in self.of["record"]}
+        self.recorded = {write["update"]["mark"]: write for write in self.of["record"]}
         self.losses = [fault for fault in self.of["fault"] if fault["kind"] in ("wipe", "restore")]
         self.agreements = [quiet for quiet in self.of["quiet"] if "rows" in quiet]
         self.rounds = [(quiet["start"], self.round_after(quiet)) for quiet in self.agreements]
@@ -123,7 +123,8 @@ class Judge:
 
     def may_have(self, tag: str, claims: Claims, until: float) -> bool:
         """Whether any writes that were sent could put this tag in the slice of these claims."""
-        if self.authors.get(tag) == claims["sub"]:  # Even a write that failed may have left its bytes.
+        own = self.recorded.get(tag)  # Even a write that failed may have left its bytes.
+        if own and own["node"] == claims["sub"] and own["start"] <= until:
             return True
         write = self.writes.get(int(tag[2:8]))
         if not write or write["start"] > until or tag[1] not in (MARK, PAYLOAD):

@@ -138,6 +138,10 @@ impl Target {
         let write = |key| Ok(Write::new(&self.tally, parse_key(relation, key)?, op));
         let writes = keys.map(write).collect::<Result<Vec<_>>>()?;
         let (before, saved) = (device.status()?.saved, device.write(&writes)?.0);
+        if relation.is_local() {
+            let text = format!("Saved {} on this device alone.", writes.len());
+            return Ok(Answer::new(text, json!({ "written": writes.len(), "saved": saved })));
+        }
         // A write that changes nothing, such as an add of 0, makes no update.
         let written = saved.saturating_sub(before);
         let mut text = format!("Saved {written} on this device, {saved} in all.");
