@@ -87,6 +87,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [words](words.md): inner names before and after they took the field's words, for reading older entries
 - [stories](stories.md): fault histories that gave wrong answers, as tests of real processes
 - [last-check](last-check.md): everything again, after the last fix
+- [checking-billing](checking-billing.md): an independent check of the export, following, webhooks and days, with every run
 - [checking-the-healing](checking-the-healing.md): an independent check of healing, crossing and upgrades, with every run
 - [checking-slices](checking-slices.md): an independent check of slices, write policies and the redo log, with every run
 - [costs-of-healing-and-tags](costs-of-healing-and-tags.md): what a return costs after healing and tagged messages, and storms with faults on a crowded machine
