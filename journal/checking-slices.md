@@ -55,3 +55,8 @@ After the first run, phones were also given spells offline, since only one write
 
 Of 36 odd or wrong views and policies, each was rightly taken or refused, though the hints for `current_user` and a bare `auth.uid` do not name `auth.uid()`.
 Bad claims and tokens, and a phone's attempts on another slice over HTTP, got clear errors or no rows. `read --claim` with a misspelt name says only that the view is empty.
+
+## Afterwards
+
+Fault 6 was not particular to slices. A keeper sends devices no count that lacks a second copy, and did not weigh such a batch before it said "current". It now does, as a carrier did already. Fault 5 is a known issue.
+An independent review accepted the new excuse of `never_refused`. It found the simulator too loose under `--slices` where counts may fall, where `ads` is skipped and while claims change, and under `--days` where it asks the product what is closed. Those are not yet tightened.

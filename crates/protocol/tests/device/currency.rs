@@ -149,3 +149,25 @@ fn an_edge_that_hears_of_edits_and_cannot_get_them_gives_no_list() {
     sync_until_current(&mut phone, &mut cluster, 1);
     assert_eq!(phone.ids("ads"), [1]);
 }
+
+#[test]
+fn a_cut_off_keeper_calls_no_list_current_that_the_phones_unsafe_batch_would_change() {
+    let mut cluster = Cluster::new(3);
+    cluster.set_campaign(1, 15);
+    let (mut other, mut phone) = (Phone::new("other"), Phone::new("phone"));
+    other.show(1, 10);
+    other.sync(&mut cluster, 0);
+    cluster.run(2_000);
+    phone.sync(&mut cluster, 2);
+    cluster.cut_off.insert(2);
+    cluster.run(10_000);
+    phone.show(1, 4);
+    assert!(phone.sync(&mut cluster, 2).current);
+    phone.show(1, 1);
+    for _ in 0..2 {
+        let outcome = phone.sync(&mut cluster, 2);
+        assert_eq!(phone.ids("ads"), [1], "it knows the count only coarsely");
+        assert!(!outcome.safe && !outcome.current);
+    }
+    assert!(other.sync(&mut cluster, 2).current);
+}

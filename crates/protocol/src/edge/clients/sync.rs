@@ -333,7 +333,8 @@ impl OpenSync {
     }
 
     /// Whether its lists may change once a keeper counts the device's own updates. No total here has a
-    /// batch that no keeper has answered for. Other devices are not told so, or one could deny them all.
+    /// batch that no keeper has answered for, and none that devices are sent has one that is not safe.
+    /// Other devices are not told so, or one could deny them all.
     fn has_uncounted_news(&self, state: &State, io: &mut Io) -> bool {
         let State { ledgers, edits, amendments, .. } = state;
         self.downloads.iter().any(|&download::Request { relation, .. }| {
@@ -343,7 +344,8 @@ impl OpenSync {
                 edits.safe.is_sensitive(relation, cell, amount)
                     && (is_whole || in_slice(cell.tally, &cell.key))
             };
-            let mut uncounted = self.deliveries.iter().filter(|it| it.is_unanswered(ledgers));
+            let is_unshown = |it: &&Delivery| it.is_unanswered(ledgers) || ledgers.withholds(it.id);
+            let mut uncounted = self.deliveries.iter().filter(is_unshown);
             uncounted.any(|it| ledgers.may_change(it.id, is_changed_by, io.disk))
         })
     }
