@@ -42,6 +42,7 @@ Independent seeded schedules sent SIGKILL and SIGSTOP to all but the devices. Fo
 | D | Exporter away, 2 | 3 | 6 | | 88,480 | 1,660 | 1,020 | Passed |
 | D | Grow and retire, 3 | 3 to 6 | | | 36,780 | 909 | 724 | Passed |
 | D | Mixed, 1 | 3 | 4 | 62 | 128,875 | 2,383 | 1,150 | Passed |
+| F | Mixed, 1 | 3 | 4 | 62 | 135,250 | 2,410 | 1,178 | Passed |
 
 - (a) The check's own mistake: its writer stored no digests, so every read of the catalog was called wrong. Billing and events were exact in both runs that ended. The missing statement was added, and the same seeds were run again with the same judge and limits. Nobody else has checked that change, or (c).
 - (b) The check's receiver ended once with no output. The cause was not found, and it did not recur.
@@ -61,6 +62,7 @@ Independent seeded schedules sent SIGKILL and SIGSTOP to all but the devices. Fo
 | C | Every step of `examples/targeted-ads`, then a backup, more writes and `restore --all` | Fault 7. Billing stayed exact, `--reset` deleted the restored row, and the event kept its id. |
 | D | New events behind 0, 1, 10 and 40 refused ones | At most 4.8 s. |
 | E | The same, after killing every edge | **Failed:** the first new row was never posted, and the second within 11.9 s. The check had sent the first on a connection to a killed edge, and ignored the error. That mistake also failed the runs with ten refused events on A and C, and led to a false report that fault 1 remained. |
+| F, twice | The same, checking each write's reply | The first run **failed** at its second write, sent on a connection that had idled past the edge's 30 s. With a new connection for each write, all 8 events came, within 9.4 s. |
 
 ## Faults
 
