@@ -344,9 +344,17 @@ impl OpenSync {
                 edits.safe.is_sensitive(relation, cell, amount)
                     && (is_whole || in_slice(cell.tally, &cell.key))
             };
-            let is_unshown = |it: &&Delivery| it.is_unanswered(ledgers) || ledgers.withholds(it.id);
-            let mut uncounted = self.deliveries.iter().filter(is_unshown);
-            uncounted.any(|it| ledgers.may_change(it.id, is_changed_by, io.disk))
+            // The device's own number is exact for a key that nobody else has written.
+            let is_misjudged = |cell: &Cell, amount| {
+                is_changed_by(cell, amount)
+                    && edits.safe.replica().level(cell.tally, &cell.key) != Default::default()
+            };
+            self.deliveries.iter().any(|it| match it.is_unanswered(ledgers) {
+                true => ledgers.may_change(it.id, is_changed_by, io.disk),
+                false => {
+                    ledgers.withholds(it.id) && ledgers.may_change(it.id, is_misjudged, io.disk)
+                }
+            })
         })
     }
 }
