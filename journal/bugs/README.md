@@ -158,6 +158,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [One `why` could use up an edge's memory](why-memory.md)
 - [One update of a wide row stopped its edge for half a minute](wide-update.md)
 - [A link's window forgot what was queued whenever the peer's run changed](window-forgot-its-queue.md)
+- [A wiped edge took writes that a policy forbids](wiped-edge-forgot-the-rules.md)
 - [An edge that went back to its former data folder was vouched for](witness-of-a-former-folder.md)
 - [A witness without room emptied a phone, doubled a write, or locked the folder](witness-without-room.md)
 - [A write that reached into a damaged page counted in part](write-across-a-damaged-page.md)

@@ -14,6 +14,7 @@ mod pace;
 mod queue;
 mod recovery;
 mod replies;
+mod rules;
 
 use std::{
     collections::BTreeMap,
@@ -37,6 +38,7 @@ use pace::{Hurry, Pace};
 pub(crate) use recovery::Identity;
 use recovery::Outage;
 use replies::Replies;
+use rules::RulesFile;
 
 use crate::{
     ServeError,
@@ -64,6 +66,7 @@ struct Shell {
     disk: Disk,
     outage: Outage,
     founding: Founding,
+    rules_file: RulesFile,
     events: Events,
     backlog: Backlog,
     pace: Pace,
@@ -95,6 +98,7 @@ impl Driver {
         let mut disk = Disk::new(store);
         let founding = Founding::new(disk.provenance(), identity.foundings_path.clone());
         let mut shell = Shell {
+            rules_file: RulesFile::load(identity.foundings_path.with_extension("rules")),
             identity,
             disk,
             outage: Outage::default(),
@@ -143,6 +147,7 @@ impl Driver {
                     self.shell.linger = pace::linger(commit_began.elapsed());
                     self.shell.publish_charter(&self.edge)?;
                     self.shell.note_standing(&self.edge);
+                    self.shell.rules_file.update(&self.edge, self.shell.now());
                     self.shell.release(outputs);
                 }
                 Err(error) => {
@@ -164,6 +169,9 @@ impl Driver {
             }
             self.shell.metrics.group_seconds.observe(began.elapsed().as_secs_f64());
             self.shell.events.is_catching_up.store(self.edge.is_catching_up(), Ordering::Relaxed);
+            if !self.edge.awaits_rules(self.shell.now()) {
+                self.shell.identity.awaiting_rules = None;
+            }
             self.serve_reads();
             if flow.is_break() {
                 if self.shell.disk.has_logged() {

@@ -36,6 +36,8 @@ pub(crate) struct Identity {
     pub tenure: u64,
     /// Beside the witness: where it lists the foundings that it has used.
     pub foundings_path: PathBuf,
+    /// Clients are let in once this is dropped.
+    pub awaiting_rules: Option<tokio::sync::oneshot::Sender<()>>,
 }
 
 /// Whether commits are failing, and when to try one again.
@@ -107,6 +109,9 @@ impl Shell {
         self.disk.commit(Term::Lasting)?;
         let (mut edge, keyring) = (edge?, self.identity.keyring.clone());
         edge.check_endorsements_with(move |it| keyring.is_endorsed(&it.subject, &it.proof));
+        if let Some(rules) = &self.rules_file.rules {
+            edge.recall_rules(rules, now, &mut self.disk);
+        }
         super::tell_date(&mut edge);
         self.founding.honoured = None;
         self.found_if_allowed(&mut edge);

@@ -139,6 +139,7 @@ impl Server {
 
         let tenure = file.tenure(seat);
         let (store, foundings_path) = open_store(&data, file, options)?;
+        let (awaiting_rules, rules_awaited) = tokio::sync::oneshot::channel();
         let identity = Identity {
             app: app.clone(),
             folder: folder.clone(),
@@ -147,6 +148,7 @@ impl Server {
             seat,
             tenure,
             foundings_path,
+            awaiting_rules: Some(awaiting_rules),
         };
         let outbox = Outbox::new(links.clone(), runtime.handle().clone());
         let driver = Driver::open(identity, store, events, outbox, packs, service.metrics.clone())?;
@@ -185,7 +187,12 @@ impl Server {
             runtime.spawn(repairs::log_repairs(service.clone()));
             runtime.spawn(keep_file_current(folder.clone(), charter));
         }
-        let clients = runtime.spawn(http::accept_clients(clients, service.clone(), &threads));
+        let accepting = http::accept_clients(clients, service.clone(), &threads);
+        let clients = runtime.spawn(async move {
+            // Connections queue meanwhile, so that no token or write is judged by outdated rules.
+            _ = rules_awaited.await;
+            accepting.await
+        });
         tracing::info!(edge = seat.0, url, data = %data.display(), "serving");
         drop(entered);
         Ok(Self { url, folder, service, clients, core: Some(core), threads })

@@ -1,8 +1,8 @@
 //! A client that writes outside its policy, by every way in.
 
-use driftwood_edge::cluster::Profile;
+use driftwood_edge::{ServeOptions, Server, cluster::Profile};
 use driftwood_flow::{App, Claims};
-use driftwood_protocol::{SavedUnder, SyncReply};
+use driftwood_protocol::{Charter, SavedUnder, SyncReply, Versions};
 use serde_json::{Value, json};
 
 use crate::harness::{Client, Cluster, PINECREST, add, contract, delete, impressions};
@@ -95,4 +95,60 @@ fn a_token_over_the_limit_is_refused() {
     };
     whoami(12_000).ok();
     assert!(whoami(12_500).fails(401, "unauthorized").contains("16 KB"));
+}
+
+/// Three edges that were started with no policy. A file with one has since been applied, which also
+/// lowers a limit, and a subject revoked. Then edge 2 was stopped, and lost its disk.
+fn cluster_with_later_rules_and_a_wiped_edge() -> Cluster {
+    let first = format!("{PINECREST} GRANT INSERT ON impressions TO partner;");
+    let mut cluster = Cluster::start(&first, 3);
+    let founded = Versions::founded(App::from_sql(&first).unwrap().into());
+    let later = confined() + "GRANT INSERT ON impressions TO partner WITH (max_amount = 1);";
+    let later = App::from_sql(&later).unwrap().into();
+    let versions = founded.propose(later, &founded.current().unwrap()).unwrap().versions;
+    let mut change = Charter { versions, ..Charter::default() };
+    change.revoked.revoke("thief", u64::from(u32::MAX));
+    let change = json!({"versions": change.versions, "revoked": change.revoked});
+    for edge in 0..3 {
+        cluster.client(edge, "ada", "administrator").post("/v1/charter", change.clone()).ok();
+    }
+    cluster.stop_edge(2);
+    std::fs::remove_dir_all(cluster.folder.data_path(2)).unwrap();
+    cluster
+}
+
+fn assert_edge_2_goes_by_the_later_rules(cluster: &Cluster) {
+    let token = cluster.token_with(&Claims::new("mallory").with("own", [1]), "phone");
+    let mallory = Client::new(&Profile { token, ..cluster.operator_profile() }, 2);
+    mallory.try_write([add("impressions", 2, 1)]).fails(403, "forbidden");
+    assert_ne!(mallory.sync(&impressions(2, 5)).status, 200);
+    let write_as =
+        |subject, role| cluster.client(2, subject, role).try_write([add("impressions", 1, 9)]);
+    write_as("pat", "partner").fails(413, "too_large");
+    assert_eq!(write_as("thief", "operator").status, 401);
+    mallory.write([add("impressions", 1, 1)]);
+}
+
+#[test]
+fn a_wiped_edge_that_is_cut_off_goes_by_the_rules_that_it_had() {
+    let mut cluster = cluster_with_later_rules_and_a_wiped_edge();
+    (0..2).for_each(|edge| cluster.stop_edge(edge));
+    cluster.start_edge(2);
+    assert_edge_2_goes_by_the_later_rules(&cluster);
+}
+
+#[test]
+fn an_edge_that_has_lost_its_witness_too_hears_the_rules_before_its_clients() {
+    let mut cluster = cluster_with_later_rules_and_a_wiped_edge();
+    (0..2).for_each(|edge| cluster.stop_edge(edge));
+    let witness = Some(cluster.path("new witness"));
+    cluster.start_with(&ServeOptions { witness, ..cluster.options(2) });
+    // The first write arrives before any other edge can have been heard.
+    let peer = cluster.options(0);
+    let peer = std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        Server::start(&peer).unwrap()
+    });
+    assert_edge_2_goes_by_the_later_rules(&cluster);
+    peer.join().unwrap();
 }

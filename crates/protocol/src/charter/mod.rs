@@ -165,6 +165,19 @@ impl Charter {
         }
     }
 
+    /// The parts by which a client's token and writes are judged.
+    pub fn rules(&self) -> Self {
+        Self {
+            versions: self.versions.clone(),
+            keys: self.keys.clone(),
+            revoked: self.revoked.clone(),
+            issuers: self.issuers.clone(),
+            endorsements: self.endorsements.clone(),
+            restoration: self.restoration,
+            ..Self::default()
+        }
+    }
+
     /// Equal for equal charters.
     pub fn digest(&self) -> u64 {
         let digest = self.dated(xxh3_64(&stored::encode(self)));

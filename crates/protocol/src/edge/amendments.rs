@@ -24,6 +24,8 @@ use crate::{
 
 /// How many digests of lesser charters are remembered. Forgetting one costs a needless fetch.
 const COVERED_MAX: usize = 32;
+/// For this long after it starts, an edge in doubt has its clients wait for another edge's charter.
+const RULES_WAIT_MS: Millis = 2_000;
 
 pub(super) struct Amendments {
     pub charter: Arc<Charter>,
@@ -41,6 +43,8 @@ pub(super) struct Amendments {
     pub unreadable: Option<u64>,
     covered: VecDeque<u64>,
     fetch_at: Millis,
+    /// In this run, it has had the whole charter of an edge that was not in doubt.
+    is_corroborated: bool,
     is_endorsed: Box<dyn Fn(&Endorsement) -> bool + Send + Sync>,
 }
 
@@ -85,6 +89,7 @@ impl Amendments {
             unreadable: None,
             covered,
             fetch_at: 0,
+            is_corroborated: false,
             is_endorsed: Box::new(|_| false),
         })
     }
@@ -108,6 +113,11 @@ impl Amendments {
             io.send(from, Message::WantCharter);
         }
         is_behind
+    }
+
+    /// Notes the digest of the charter of an edge that has caught up.
+    pub fn on_caught_up_digest(&mut self, digest: u64) {
+        self.is_corroborated |= digest == self.digest || self.covered.contains(&digest);
     }
 
     /// Merges and saves. If that changed the charter, returns what it was before.
@@ -183,6 +193,28 @@ impl Edge {
         } else {
             amendments.note_covered(*digest);
         }
+    }
+
+    /// Takes back the [rules](Charter::rules) that this edge had before it lost its disk, unless the
+    /// cluster has since been restored, or founded again with another application. A commit must follow.
+    pub fn recall_rules(&mut self, rules: &Charter, now: Millis, disk: &mut dyn Storage) {
+        let charter = self.charter();
+        if self.identity.catching_up
+            && rules.restoration == charter.restoration
+            && charter.versions.admits(&rules.versions)
+        {
+            self.amend(rules, now, disk);
+        }
+    }
+
+    /// Whether it has just started in doubt, and may be about to hear of later rules. Its shell should
+    /// keep clients waiting. That ends by the clock too, since an edge that is cut off takes adds.
+    pub fn awaits_rules(&self, now: Millis) -> bool {
+        self.identity.catching_up
+            && !self.catch_up.is_founding
+            && !self.is_unfounded()
+            && !self.state.amendments.is_corroborated
+            && now < self.opened_at + RULES_WAIT_MS
     }
 
     /// Takes the SQL files among the `encrypted` edits that a device has relayed.
