@@ -30,7 +30,7 @@ The machine has 32 cores and was shared: its load average was mostly between 60 
    To see it, set `replace-after 5s` on seven edges, kill edge 3, and 22 s later stop edge 6 for 16 s and remove its witness. This ends well with `never`, and at `40f80f45`, so the fix for fault 1 is the likely cause.
 
 Faults 2 to 6 were open at `178e703f`, so `--mix heal` and `crossing` do not always pass there. Neither has been loosened.
-Fault 4 was fixed later. The epoch that devices are told had the whole layout in it, and now has only what gives up a disk or data: retirements, replacements, seals and restores.
+Fault 6 was [fixed later](bugs/waiting-for-an-away-edge.md). So was fault 4. The epoch that devices are told had the whole layout in it, and now has only what gives up a disk or data: retirements, replacements, seals and restores.
 The price is that `status` no longer names away edges as holding up resets until some disk is known to be lost.
 
 Tried as a new operator would, bad values of `replace-after` got clear errors. Four of seven edges died in turn, electors included, and each time all ledgers were whole within 14 s. All rejoined.

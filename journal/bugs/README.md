@@ -6,6 +6,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A request whose client had hung up counted against nobody](abandoned-requests.md)
 - [An add of 0 was called saved](add-of-nothing-called-saved.md)
 - [A lone edge that did as `grow` advised stopped answering reads](advice-of-grow.md)
+- [An edge that was away waited for a dead one](waiting-for-an-away-edge.md)
 - [A keeper on a backup from a pact never merged with its mates](backup-from-a-lost-pact.md)
 - [`backup` refused its own unfinished folder, and any cluster whose seats were moving](backup-refused.md)
 - [A cap once seemed to take 32 s to spread among 1,000 edges](cap-lag-of-32-s.md)

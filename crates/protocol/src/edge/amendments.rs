@@ -329,6 +329,7 @@ impl Edge {
         if layout != before {
             state.tree.reshape(Shape::new(layout, self.tuning.fan_out), me, io.disk);
             state.quorum.stop_vouching(io.disk);
+            state.quorum.carry_notes_over(me, before, layout, io.disk);
         }
         state.ledgers.rearrange(layout, is_in_doubt, is_alone, &mut state.tree, io);
         state.ledgers.honour(&charter.seals, &mut state.tree, io);

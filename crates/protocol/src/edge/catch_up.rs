@@ -206,6 +206,7 @@ impl CatchUp {
         }
         let is_heard = |edge| self.gathered.has(edge) || self.answered(edge).is_some();
         let unheard = neighbours.outsiders.iter().copied().filter(|&it| !is_heard(it));
+        let unheard = unheard.filter(|&it| !self.gathered.has_left_out(neighbours.me, it));
         unheard.filter(|&it| !self.is_left_out(it, neighbours, ledgers)).collect()
     }
 
@@ -292,7 +293,8 @@ impl CatchUp {
             }
         }
         if catching_up && !self.awaited_outsiders(neighbours, &state.ledgers).is_empty() {
-            self.gathered.add([identity.seat], state.edits.seen());
+            let notes = state.quorum.lasting_notes(neighbours);
+            self.gathered.add([identity.seat], notes, state.edits.seen());
         }
         let mut needed = if catching_up { self.unheard(neighbours, io) } else { Vec::new() };
         let Credit { hops, is_founding } = self.credit(identity, neighbours, &state.ledgers);

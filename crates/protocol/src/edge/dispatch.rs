@@ -269,7 +269,8 @@ impl Edge {
             }
             Message::Noted(absences) => quorum.on_noted(from, absences, io),
             Message::Gathered(theirs) => {
-                self.catch_up.gathered.on_gathered(self.identity.seat, theirs, edits.seen())
+                let notes = quorum.lasting_notes(&self.neighbours);
+                self.catch_up.gathered.on_gathered(self.identity.seat, notes, theirs, edits.seen())
             }
             Message::Growth(message) => self.clients.on_growth_message(from, message, io),
             Message::Lookup(lookup) => self.clients.on_lookup(from, lookup, &mut self.state, io),

@@ -14,12 +14,15 @@ use std::collections::BTreeSet;
 use driftwood_lattice::{DotSet, Lattice};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::quorum::LastingNote;
 use crate::{EdgeId, Epoch, stored};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Gathered {
     pub disks: Epoch,
     pub edges: BTreeSet<EdgeId>,
+    /// The notes that those edges hold. Each comes with its holder's edits, without which it is not true.
+    pub notes: BTreeSet<LastingNote>,
     /// The holder's edits when `edges` last grew. Not the latest, or under load a peer might never
     /// have them all.
     pub edits: DotSet,
@@ -39,27 +42,44 @@ impl Gathered {
         self.edges.contains(&edge)
     }
 
+    /// Whether a note says that `edge` has left out `other`.
+    pub fn has_left_out(&self, edge: EdgeId, other: EdgeId) -> bool {
+        self.notes.iter().any(|note| note.edge == edge && note.left_out.contains(&other))
+    }
+
     /// `None` until this edge takes part.
     pub fn digest(&self) -> Option<u64> {
         self.digest
     }
 
-    /// Adds `edges`, all of whose edits are among those that this edge has `seen`.
-    pub fn add(&mut self, edges: impl IntoIterator<Item = EdgeId>, seen: &DotSet) {
+    /// Adds `edges`, all of whose edits are among those that this edge has `seen`, and their `notes`.
+    pub fn add(
+        &mut self,
+        edges: impl IntoIterator<Item = EdgeId>,
+        notes: BTreeSet<LastingNote>,
+        seen: &DotSet,
+    ) {
         let before = self.edges.len();
         self.edges.extend(edges);
         if self.edges.len() > before {
+            self.notes.extend(notes);
             self.edits = seen.clone();
             self.digest = Some(xxh3_64(&stored::encode(&(self.disks, &self.edges))));
         }
     }
 
     /// Takes a peer's set. If edits are missing, they come as any do, and the peer sends it again.
-    pub fn on_gathered(&mut self, me: EdgeId, theirs: Self, seen: &DotSet) {
+    pub fn on_gathered(
+        &mut self,
+        me: EdgeId,
+        own_notes: BTreeSet<LastingNote>,
+        theirs: Self,
+        seen: &DotSet,
+    ) {
         if theirs.disks == self.disks {
-            self.add([me], seen);
+            self.add([me], own_notes, seen);
             if seen.covers(&theirs.edits) {
-                self.add(theirs.edges, seen);
+                self.add(theirs.edges, theirs.notes, seen);
             }
         }
     }

@@ -13,6 +13,9 @@
 //! for an edge only once its present disk has had all that edge's edits. Otherwise the successor
 //! [hears everyone](super::gather), and for that case an edge leaves out silent outsiders as well.
 //!
+//! An edge that goes away returns to other mates, which have no note of its. So its former mates keep
+//! [the part that still holds](LastingNote), and its successor learns that while it hears everyone.
+//!
 //! Cost: a message to each mate, and a commit there, when an edge falls silent or returns. One
 //! question on each link after a lost disk or a new layout.
 
@@ -27,7 +30,7 @@ use super::{
     links::{Neighbours, Silences},
     message::Message,
 };
-use crate::{EdgeId, OpenError, Storage, storage::Space, stored};
+use crate::{EdgeId, Layout, OpenError, Storage, storage::Space, stored};
 
 /// A successor's versions start this far above the last it hears of, which may not be the last.
 const VERSION_GAP: u64 = 1 << 16;
@@ -36,6 +39,16 @@ const VERSION_GAP: u64 = 1 << 16;
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Absences {
     pub version: u64,
+    pub left_out: BTreeSet<EdgeId>,
+}
+
+/// What still holds of an edge's absences under later layouts, in which it may have other mates.
+///
+/// The edge relied on none that it had left out while the note's holder was its mate. Nor has it since,
+/// if they have been away in every layout, because an edge that is away is nobody's member.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LastingNote {
+    pub edge: EdgeId,
     pub left_out: BTreeSet<EdgeId>,
 }
 
@@ -49,6 +62,8 @@ pub(super) struct Quorum {
     told: BTreeMap<EdgeId, BTreeSet<EdgeId>>,
     /// The edges whose edits this disk has fetched, under this layout, while they were not in doubt.
     vouched_for: BTreeSet<EdgeId>,
+    /// For each edge that has been a mate, whom its [`LastingNote`] leaves out.
+    lasting: BTreeMap<EdgeId, BTreeSet<EdgeId>>,
     /// The mates that have noted the present absences.
     noted_by: BTreeSet<EdgeId>,
     /// What a mate must have before it notes them.
@@ -77,6 +92,10 @@ fn told_key() -> Vec<u8> {
     Space::Edge.key(&[b"told"])
 }
 
+fn lasting_key() -> Vec<u8> {
+    Space::Edge.key(&[b"lasting notes"])
+}
+
 fn load<T: DeserializeOwned>(key: &[u8], disk: &mut dyn Storage) -> Result<Option<T>, OpenError> {
     let record = disk.get(key).map(|record| stored::decode(&record)).transpose();
     record.map_err(|_| OpenError::Damaged("quorum"))
@@ -99,7 +118,9 @@ impl Quorum {
         let all_barred = |&mate: &EdgeId| (mate, record.barred.clone());
         let told = load(&told_key(), disk)?;
         let told = told.unwrap_or_else(|| neighbours.mates.iter().map(all_barred).collect());
-        let mut quorum = Self { record, vouched_for, told, ..Self::default() };
+        // These speak of the layout and the edits on the same disk, so they hold on an old one too.
+        let lasting = load(&lasting_key(), disk)?.unwrap_or_default();
+        let mut quorum = Self { record, vouched_for, told, lasting, ..Self::default() };
         quorum.set_members(neighbours);
         Ok(quorum)
     }
@@ -154,6 +175,37 @@ impl Quorum {
     pub fn stop_vouching(&mut self, disk: &mut dyn Storage) {
         self.vouched_for.clear();
         disk.delete(&vouched_for_key());
+    }
+
+    /// Keeps what holds of the mates' notes when the layout of the edge `me` changes from `before` to `next`.
+    pub fn carry_notes_over(
+        &mut self,
+        me: EdgeId,
+        before: &Layout,
+        next: &Layout,
+        disk: &mut dyn Storage,
+    ) {
+        for (&edge, note) in &self.record.of_mates {
+            if before.ledgers_near(edge).into_iter().any(|it| before.keepers(it).contains(&me)) {
+                self.lasting.entry(edge).or_default().extend(&note.left_out);
+            }
+        }
+        // Any edge may have been back in a layout that this one has missed.
+        let is_successor = before.version().checked_add(1) == Some(next.version());
+        self.lasting.retain(|&edge, left_out| {
+            left_out.retain(|&it| is_successor && next.is_away(it));
+            !left_out.is_empty() && !next.is_retired(edge)
+        });
+        match self.lasting.is_empty() {
+            true => disk.delete(&lasting_key()),
+            false => disk.put(&lasting_key(), &stored::encode(&self.lasting)),
+        }
+    }
+
+    /// The notes of the edges that are away. Every other edge tells its present mates itself.
+    pub fn lasting_notes(&self, neighbours: &Neighbours) -> BTreeSet<LastingNote> {
+        let note = |&edge| Some(LastingNote { edge, left_out: self.lasting.get(&edge)?.clone() });
+        neighbours.away.iter().filter_map(note).collect()
     }
 
     /// What `mate` has last said, for the edge that now has its seat.

@@ -164,6 +164,47 @@ fn a_wiped_edge_waits_for_an_away_one_that_has_its_safe_edit() -> Result<()> {
 }
 
 #[test]
+fn an_edge_that_was_away_does_not_wait_for_a_dead_one_that_it_had_left_out() -> Result<()> {
+    // Among 30 it returns to a quorum that has none of its former mates.
+    for (edges, later, after_ms) in [(7, 6, 22_000), (7, 6, 8000), (30, 20, 22_000)] {
+        let (mut world, later) = (healing(edges)?, EdgeId(later));
+        kill_for_long(&mut world, [D])?;
+        world.run_for(after_ms)?;
+        world.inject(Fault::PowerLoss, later, 0, 25_000)?;
+        world.run_for(24_000)?;
+        assert_eq!(world.status(A).away, [D, later], "{ASTRAY}");
+        world.run_for(20_000)?;
+        assert_eq!(world.status(later).waits_for, [], "among {edges}");
+        assert_eq!(world.status(A).away, [D]);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_edge_that_was_away_waits_for_one_that_it_had_left_out_and_then_relied_on() -> Result<()> {
+    let (mut world, later) = (healing(9)?, EdgeId(6));
+    let first_routes = world.isolate(D);
+    world.run_for(22_000)?;
+    let later_routes = world.isolate(later);
+    world.run_for(22_000)?;
+    assert_eq!(world.status(A).away, [D, later], "{ASTRAY}");
+    world.network.mend(&[first_routes, later_routes].concat());
+    world.run_for(60_000)?;
+
+    let apart = world.cut_off(&[D, later]);
+    assert_eq!(world.insert_safely(later)?, Told::Safe);
+    world.run_for(40_000)?;
+    assert_eq!(world.status(A).away, [D, later], "{ASTRAY}");
+    let routes = world.isolate(D);
+    world.wipe(later);
+    world.network.mend(&apart);
+    world.run_for(20_000)?;
+    assert_eq!(world.status(later).waits_for, [D]);
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
 fn two_wiped_edges_wait_for_none_of_seventeen_that_died_one_by_one() -> Result<()> {
     let mut world = healing(30)?;
     for dead in (13..30).map(EdgeId) {
@@ -185,6 +226,22 @@ fn a_wiped_elector_has_no_vote_on_a_repair() -> Result<()> {
     world.run_for(30_000)?;
     assert!(world.status(A).repairs_await.contains(&RepairWait::Electors(vec![A, B, C])));
     assert_eq!(world.layout.version(), 0);
+    Ok(())
+}
+
+#[test]
+fn known_issue_an_elector_that_restarts_while_another_is_dead_stops_repairs() -> Result<()> {
+    let mut world = healing(7)?;
+    kill_for_long(&mut world, [C])?;
+    world.run_for(7000)?;
+    world.inject(Fault::PowerLoss, B, 0, 1000)?;
+    world.run_for(30_000)?;
+    assert!(!world.status(B).catching_up, "{ASTRAY}");
+    assert!(
+        world.status(A).repairs_await.contains(&RepairWait::Electors(vec![A, B, C])),
+        "{:?}",
+        world.status(A).repairs_await
+    );
     Ok(())
 }
 

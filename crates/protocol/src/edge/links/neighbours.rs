@@ -20,6 +20,7 @@ const ROUNDS_PER_PROBE: usize = 4;
 const MEMBERS_MIN: usize = 8;
 
 pub(in crate::edge) struct Neighbours {
+    pub me: EdgeId,
     /// An edge that keeps no ledger takes the keepers of one for its mates.
     pub mates: BTreeSet<EdgeId>,
     pub keeps_a_ledger: bool,
@@ -93,6 +94,7 @@ impl Neighbours {
         let hops = if has_all { 1 } else { shape.root().level() + 2 };
         let outsiders = layout.edges().filter(|it| *it != me && !members.contains(it)).collect();
         Self {
+            me,
             mates,
             keeps_a_ledger,
             guests,

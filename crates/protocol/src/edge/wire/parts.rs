@@ -12,7 +12,7 @@ use crate::{
         message::{Answer, Ask, Hello, Resting},
         outage::Progress,
         own_adds::Bounds,
-        quorum::Absences,
+        quorum::{Absences, LastingNote},
         repair::Health,
         roll_call::CallStage,
     },
@@ -44,6 +44,7 @@ fields!(Revision => proto::Revision { disk_incarnation, number });
 fields!(Credit => proto::Credit { hops, is_founding });
 fields!(Bounds => proto::Bounds { totals, future_ledger });
 fields!(Absences => proto::Absences { version, left_out });
+fields!(LastingNote => proto::LastingNote { edge, left_out });
 fields!(Health => proto::Health {
     disk_incarnation, may_vote, is_caught_up, alive, overdue, copied, sound, whole,
 });
@@ -76,13 +77,26 @@ impl Wire for Gathered {
     type Proto = proto::Gathered;
 
     fn to_wire(&self) -> Self::Proto {
-        let Self { disks, edges, edits, digest: _ } = self;
-        proto::Gathered { disks: write(disks), edges: write(edges), edits: defaulted::write(edits) }
+        let Self { disks, edges, notes, edits, digest: _ } = self;
+        proto::Gathered {
+            disks: write(disks),
+            edges: write(edges),
+            notes: write(notes),
+            edits: defaulted::write(edits),
+        }
     }
 
-    fn from_wire(proto::Gathered { disks, edges, edits }: Self::Proto) -> Result<Self, WireError> {
+    fn from_wire(
+        proto::Gathered { disks, edges, notes, edits }: Self::Proto,
+    ) -> Result<Self, WireError> {
         let edits = defaulted::read(edits)?;
-        Ok(Self { disks: read(disks)?, edges: read(edges)?, edits, digest: None })
+        Ok(Self {
+            disks: read(disks)?,
+            edges: read(edges)?,
+            notes: read(notes)?,
+            edits,
+            digest: None,
+        })
     }
 }
 
