@@ -1,4 +1,4 @@
-//! Driftwood beside other systems. `driftwood-lab compare` and `driftwood-lab flow` run this program,
+//! Driftwood beside other systems. `driftwood-lab compare`, `flow` and `tables` run this program,
 //! which is apart so that nothing else builds a rival's client.
 
 mod flow;
@@ -19,6 +19,8 @@ enum Command {
     Compare(servers::Options),
     /// Measures the dataflow engine beside differential-dataflow.
     Flow(flow::Options),
+    /// Measures the import, writes, memory and restart of a large table, beside PostgreSQL.
+    Tables(servers::tables::Options),
     /// Runs one edge of a comparison.
     #[command(hide = true)]
     Edge(Box<cluster::EdgeOptions>),
@@ -32,6 +34,7 @@ fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Compare(options) => servers::run(&options),
         Command::Flow(options) => flow::run(&options),
+        Command::Tables(options) => servers::tables::run(&options),
         Command::Edge(options) => cluster::serve(&options),
         Command::Floor(options) => servers::serve_floor(&options),
     }

@@ -45,6 +45,8 @@ enum Command {
     Phone(driftwood_lab::phone::Options),
     /// Plays random histories of faults on a virtual clock, network and disk.
     Sim(driftwood_sim::Options),
+    /// Measures the import, writes, memory and restart of a large table, beside PostgreSQL.
+    Tables(Passed),
 }
 
 /// Arguments that `driftwood-compare` reads, `--help` included.
@@ -76,7 +78,7 @@ fn main() -> anyhow::Result<()> {
         Command::Gossip(options) => driftwood_lab::gossip::run(&options),
         Command::Load(options) => driftwood_lab::load::run(&options),
         Command::Edge(options) => driftwood_lab::load::cluster::serve(&options),
-        Command::Compare(_) | Command::Flow(_) => run_comparison(),
+        Command::Compare(_) | Command::Flow(_) | Command::Tables(_) => run_comparison(),
         Command::Phone(options) => driftwood_lab::phone::run(&options),
         Command::Sim(options) => driftwood_sim::run(&options),
     }

@@ -16,6 +16,7 @@ mod report;
 mod rival;
 mod search;
 mod stage;
+pub mod tables;
 
 use std::path::PathBuf;
 

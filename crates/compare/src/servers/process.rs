@@ -14,7 +14,7 @@ use std::{
 use anyhow::Context;
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
 use driftwood_lab::load::cluster::Scratch;
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use super::{dial::Dialer, stage::Stage};
 
@@ -80,6 +80,18 @@ impl Servers {
         let child = command.process_group(0).spawn();
         self.processes.push((child.with_context(|| format!("cannot start {command:?}"))?, stop));
         Ok(())
+    }
+
+    /// The id of the process that was started last.
+    pub fn last_id(&self) -> Option<u32> {
+        self.processes.last().map(|(child, _)| child.id())
+    }
+
+    /// Sends that process a `signal`, and waits for it to end.
+    pub fn stop_last(&mut self, signal: Signal) -> anyhow::Result<()> {
+        let (mut child, _) = self.processes.pop().context("no server runs")?;
+        kill_process(Pid::from_child(&child), signal)?;
+        Ok(child.wait().map(drop)?)
     }
 
     /// Adds what the servers last said to an error.

@@ -9,7 +9,7 @@
 
 mod history;
 mod phones;
-mod postgres;
+pub(super) mod postgres;
 mod redis;
 
 use std::{

@@ -1,7 +1,7 @@
 //! PostgreSQL: a primary and a synchronous standby, behind one PgBouncer for each edge. The logic
 //! is `pinecrest.sql`.
 
-use std::{fs, path::Path, sync::Arc, time::Duration};
+use std::{fs, path::Path, process::Command, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -123,7 +123,7 @@ impl Rival for Postgres {
     }
 }
 
-type Argument<'a> = (&'a (dyn ToSql + Sync), Type);
+pub type Argument<'a> = (&'a (dyn ToSql + Sync), Type);
 
 impl Postgres {
     async fn join_pool(
@@ -144,21 +144,35 @@ impl Postgres {
     }
 }
 
-/// Each listens only on a socket in its own folder.
-fn start_databases(servers: &mut Servers, programs: &Path, cores: &[usize]) -> anyhow::Result<()> {
+/// Each listens only on a socket in its own folder. The primary is started last.
+pub fn start_databases(
+    servers: &mut Servers,
+    programs: &Path,
+    cores: &[usize],
+) -> anyhow::Result<()> {
     let mut initdb = servers.command(programs.join("initdb"), cores);
     run_to_end(initdb.arg("primary").args(INITDB_OPTIONS))?;
     fs::write(servers.path("primary/postgresql.conf"), include_str!("postgresql.conf"))?;
     run_to_end(servers.command("cp", cores).args(["--archive", "primary", "standby"]))?;
     fs::write(servers.path("standby/standby.signal"), "")?;
-    for name in ["primary", "standby"] {
-        let mut command = servers.command(programs.join("postgres"), cores);
-        command.arg("-D").arg(servers.path(name)).arg("-k").arg(servers.path(name));
-        let primary = servers.path("primary");
-        command.arg(format!("--primary_conninfo=user={USER} host='{}'", primary.display()));
-        servers.start(command.envs(KEEP_MEMORY), Signal::QUIT)?;
+    for name in ["standby", "primary"] {
+        servers.start(&mut database_command(servers, programs, cores, name), Signal::QUIT)?;
     }
     Ok(())
+}
+
+pub fn database_command(
+    servers: &Servers,
+    programs: &Path,
+    cores: &[usize],
+    name: &str,
+) -> Command {
+    let mut command = servers.command(programs.join("postgres"), cores);
+    command.arg("-D").arg(servers.path(name)).arg("-k").arg(servers.path(name));
+    let primary = servers.path("primary");
+    command.arg(format!("--primary_conninfo=user={USER} host='{}'", primary.display()));
+    command.envs(KEEP_MEMORY);
+    command
 }
 
 fn start_bouncer(servers: &mut Servers, edge: u16, core: usize) -> anyhow::Result<()> {
