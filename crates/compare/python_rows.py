@@ -8,10 +8,11 @@ import asyncio
 import sqlite3
 import sys
 import time
+import tomllib
 from pathlib import Path
 
-import tomllib
-from driftwood import Device
+# The package exists only in a bundle.
+from driftwood import Device  # type: ignore[import-not-found]
 
 
 async def main(sql: str, profile_path: str, view: str, folder: str) -> None:
