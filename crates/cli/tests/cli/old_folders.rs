@@ -1,4 +1,4 @@
-//! Folders of other versions. `../folders/make.py` tells what those of storage versions 2, 3, 6, 7 and 8 hold.
+//! Folders of other versions. `../folders/make.py` tells what those of storage versions 2, 3 and 6 to 9 hold.
 
 use std::{
     collections::BTreeMap,
@@ -157,6 +157,11 @@ fn folders_of_version_8_count_exactly_with_their_witnesses() {
     count_with_witnesses(8);
 }
 
+#[test]
+fn folders_of_version_9_count_exactly_with_their_witnesses() {
+    count_with_witnesses(9);
+}
+
 fn count_with_witnesses(version: u32) {
     let mut site = unpack(version);
     move_witnesses(&site.desk);
@@ -193,6 +198,11 @@ fn folders_of_version_8_count_exactly_without_their_witnesses() {
     count_without_witnesses(8);
 }
 
+#[test]
+fn folders_of_version_9_count_exactly_without_their_witnesses() {
+    count_without_witnesses(9);
+}
+
 fn count_without_witnesses(version: u32) {
     let mut site = unpack(version);
     fs::remove_dir_all(site.desk.path("witnesses")).unwrap();
@@ -222,6 +232,11 @@ fn a_backup_of_version_7_is_restored() {
 #[test]
 fn a_backup_of_version_8_is_restored() {
     restore_backup(8);
+}
+
+#[test]
+fn a_backup_of_version_9_is_restored() {
+    restore_backup(9);
 }
 
 fn restore_backup(version: u32) {

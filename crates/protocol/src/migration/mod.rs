@@ -10,8 +10,8 @@
 //!
 //! A view's edition and an application's digest are stored too, so the plans that they hash must stay.
 //!
-//! Folders that versions 2, 3, 6, 7 and 8 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
-//! and the disks of versions 3 to 8 in `crates/fuzz/tests`. Version 5 only adds records, which an earlier
+//! Folders that versions 2, 3 and 6 to 9 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
+//! and the disks of versions 3 to 9 in `crates/fuzz/tests`. Versions 5 and 10 add records, which an earlier
 //! release would leave stale.
 
 pub(crate) mod old_overlay;
@@ -27,7 +27,7 @@ use std::ops::RangeInclusive;
 use crate::{MemoryStorage, OpenError, Storage, device, download, storage::Space};
 
 /// The version of the records, and of the database that holds them.
-pub const STORAGE_VERSION: u32 = 9;
+pub const STORAGE_VERSION: u32 = 10;
 
 /// The versions that can be opened. 2 was the first to be released.
 pub const STORAGE_VERSIONS: RangeInclusive<u32> = 2..=STORAGE_VERSION;
