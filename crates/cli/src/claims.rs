@@ -3,7 +3,8 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, ensure};
-use driftwood::flow::Claims;
+use driftwood::flow::{Claims, closest};
+use driftwood_client::api::RelationSchema;
 use serde_json::{Map, Value};
 
 /// One claim. Its value is text, unless it starts as a JSON list, object or string does.
@@ -59,6 +60,21 @@ pub struct ReaderOptions {
 }
 
 impl ReaderOptions {
+    /// Warns of each given claim that `relation` does not read, since a misspelt one selects no rows.
+    pub fn warn_of_unread_claims(&self, RelationSchema { name, sliced_by, .. }: &RelationSchema) {
+        // Each is SQL, such as `auth.jwt()->'app'->>'game'`, whose first literal names the claim.
+        let read = Vec::from_iter(sliced_by.iter().filter_map(|sql| sql.split('\'').nth(1)));
+        let given = self.claims.iter().map(|option| option.name.as_str());
+        for claim in given.filter(|claim| !read.contains(claim)) {
+            let advice = match closest(claim, &read) {
+                Some(guess) => format!("did you mean `{guess}`?"),
+                None if sliced_by.is_empty() => "it is the same for every reader".into(),
+                None => format!("it is sliced by {}", sliced_by.join(" and ")),
+            };
+            eprintln!("warning: {name} does not read the claim `{claim}`; {advice}");
+        }
+    }
+
     /// The `claims` of a request, if any option is given.
     pub fn to_json(&self) -> Result<Option<Map<String, Value>>> {
         let claims = ClaimOption::gather("", self.claims.clone())?;

@@ -52,6 +52,7 @@ pub fn run(
     let key = parse_key(&relation, key.as_deref());
     let limit = Some(if all { ALL_PAGE_ROWS } else { limit });
     let claims = reader.to_json()?;
+    reader.warn_of_unread_claims(&relation);
     if claims.is_none() {
         schema::note_own_slice(&relation);
     }

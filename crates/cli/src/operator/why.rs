@@ -23,6 +23,7 @@ pub struct Options {
 pub fn run(Options { view, key, reader, connection }: &Options) -> Result<()> {
     let mut client = connection.client()?;
     let relation = schema::find(&mut client, view)?;
+    reader.warn_of_unread_claims(&relation);
     let why = client.why_for(reader.to_json()?, view, parse_key(&relation, key.as_deref()))?;
     let subject = key.as_ref().map_or("A row".into(), |key| format!("Row {key}"));
     let verb = if why.showing { "is" } else { "is not" };

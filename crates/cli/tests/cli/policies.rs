@@ -82,3 +82,16 @@ fn a_device_outlives_changes_of_its_claims_of_the_policies_and_of_the_key() {
         desk.fails(&format!("token s --role studio --claim {claim}"), advice);
     }
 }
+
+#[test]
+fn a_claim_that_a_view_does_not_read_gets_a_hint() {
+    let view = "CREATE VIEW mine AS SELECT game, note FROM tasks WHERE game = auth.jwt()->>'game';
+        GRANT SELECT ON mine TO operator;";
+    let desk = Desk::new(&format!("{SQL}{view}"));
+    let _cluster = desk.up(1);
+    let warnings = |line| String::from_utf8(desk.command(line).output().unwrap().stderr).unwrap();
+    assert_says(&warnings("read mine --claim gmae=chess"), "did you mean `game`?");
+    assert_says(&warnings("why mine chess --claim country=DE"), "sliced by auth.jwt()->>'game'");
+    assert_says(&warnings("read tasks --claim game=chess"), "the same for every reader");
+    assert_eq!(warnings("read mine --claim game=chess"), "");
+}
