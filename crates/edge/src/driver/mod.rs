@@ -297,7 +297,9 @@ impl Driver {
 }
 
 fn tell_date(edge: &mut Edge) {
-    Date::in_utc(SystemTime::now()).into_iter().for_each(|today| edge.set_date(today));
+    let now = SystemTime::now();
+    Date::in_utc(now).into_iter().for_each(|today| edge.set_date(today));
+    edge.set_time(now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs());
 }
 
 impl Shell {

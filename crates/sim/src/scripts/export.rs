@@ -170,3 +170,17 @@ fn keys_that_are_only_exported_leave_nothing_on_an_edge_or_a_phone() -> Result<(
     );
     world.heal_and_judge().map(drop)
 }
+
+#[test]
+fn the_age_of_what_waits_for_the_export_outlives_a_restart() -> Result<()> {
+    let mut world = exporting(3, Tuning::default())?;
+    world.add_at(A)?;
+    for minutes in 1..3 {
+        world.run_for(58_000)?;
+        world.kill(A);
+        world.run_for(2_000)?;
+        let waited_ms = world.status(A).export.waited_ms;
+        assert!(waited_ms.abs_diff(minutes * 60_000) < 5_000, "it says {waited_ms} ms");
+    }
+    Ok(())
+}

@@ -30,6 +30,8 @@ pub(in crate::edge) struct Waits {
     logs: BTreeMap<LedgerId, Wait>,
     /// The era in which it last looked for logs of ledgers that it no longer keeps.
     searched_in: Option<u64>,
+    /// The time of day, if the shell has told it.
+    unix_s: Option<u64>,
 }
 
 struct Wait {
@@ -37,22 +39,48 @@ struct Wait {
     /// The log had reached entry number `marker` at `marked_at`, and is not yet drained that far.
     marker: u64,
     marked_at: Millis,
+    /// How long before `marked_at` that was, if an earlier run of the edge set the marker.
+    earlier_ms: Millis,
+}
+
+impl Wait {
+    /// Goes on from the marker on the disk, or else sets one at the end of `log`.
+    fn begin(log: &Log, now: Millis, unix_s: Option<u64>, disk: &mut dyn Storage) -> Self {
+        let (mut marker, mut earlier_ms) = (log.end().entries, 0);
+        match (unix_s, log.marker(disk)) {
+            (Some(unix_s), Some(stored)) => {
+                marker = stored.entries;
+                earlier_ms = unix_s.saturating_sub(stored.unix_s).saturating_mul(1000);
+            }
+            (Some(unix_s), None) => log.set_marker(unix_s, disk),
+            (None, _) => {}
+        }
+        Self { amount: Offset::default(), marker, marked_at: now, earlier_ms }
+    }
+
+    fn age_ms(&self, now: Millis) -> Millis {
+        now.saturating_sub(self.marked_at).saturating_add(self.earlier_ms)
+    }
 }
 
 impl Waits {
     pub fn status(&self, now: Millis) -> ExportStatus {
         let sum =
             |part: fn(&Wait) -> u64| self.logs.values().map(part).fold(0, u64::saturating_add);
-        let since = self.logs.values().map(|wait| wait.marked_at).min();
         ExportStatus {
             updates: sum(|wait| wait.amount.updates),
             bytes: sum(|wait| wait.amount.bytes),
-            waited_ms: since.map_or(0, |since| now.saturating_sub(since)),
+            waited_ms: self.logs.values().map(|wait| wait.age_ms(now)).max().unwrap_or(0),
         }
     }
 }
 
 impl Edge {
+    /// Tells it the time of day, by which the age of what waits for the export outlives a restart.
+    pub fn set_time(&mut self, unix_s: u64) {
+        self.spool_waits.unix_s = Some(unix_s);
+    }
+
     /// Drops what the request's receipt covers, and gives the next page.
     pub(in crate::edge) fn drain(
         &mut self,
@@ -113,9 +141,9 @@ impl Edge {
             let log = Log::open(ledger, disk);
             let amount = log.end().since(log.start());
             let earlier = waits.logs.remove(&ledger).filter(|it| log.start().entries < it.marker);
-            let fresh = Wait { amount, marker: log.end().entries, marked_at: now };
             if amount.entries > 0 {
-                waits.logs.insert(ledger, Wait { amount, ..earlier.unwrap_or(fresh) });
+                let wait = earlier.unwrap_or_else(|| Wait::begin(&log, now, waits.unix_s, disk));
+                waits.logs.insert(ledger, Wait { amount, ..wait });
             }
         }
     }

@@ -14,6 +14,7 @@ use crate::{
 const HEADER: &[u8] = b"h";
 const ENTRIES: &[u8] = b"e";
 const GAPS: &[u8] = b"g";
+const MARKER: &[u8] = b"t";
 
 /// It is read afresh for each use, and each change is written at once.
 pub(in crate::edge) struct Log {
@@ -27,6 +28,13 @@ struct Header {
     start: Offset,
     end: Offset,
     writers_with_gaps: u64,
+}
+
+/// A place in a log, with when the log reached it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Marker {
+    pub entries: u64,
+    pub unix_s: u64,
 }
 
 impl Log {
@@ -70,6 +78,19 @@ impl Log {
             self.header.start = offset;
             self.save(disk);
         }
+    }
+
+    /// The last marker that was set, unless the log has been drained that far.
+    pub(super) fn marker(&self, disk: &mut dyn Storage) -> Option<Marker> {
+        let record = disk.get(&self.key(MARKER, &[]))?;
+        let marker = require(stored::decode::<Marker>(&record).ok(), "spool", disk);
+        marker.filter(|it| self.start().entries < it.entries)
+    }
+
+    /// Notes that the log has reached its present end by this time.
+    pub(super) fn set_marker(&self, unix_s: u64, disk: &mut dyn Storage) {
+        let marker = Marker { entries: self.end().entries, unix_s };
+        disk.put(&self.key(MARKER, &[]), &stored::encode(&marker));
     }
 
     pub fn has_gaps(&self) -> bool {
