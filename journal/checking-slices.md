@@ -11,7 +11,7 @@ The machine's load was 30 to 170 on 32 cores. Seeds were chosen before they were
 | 2 | A write that a new policy forbids is `waiting` for about 12 s, and the sync's error blames a missing SQL file. We first reported "for ever", having waited only 9 s. | A delay only |
 | 3 | A slice of a tally was sent whole when one key changed: 903 KB for 20,000 keys, against under 3 KB with a constant in place of the claim. | Said to be fixed; not measured again |
 | 4 | An erased slice of a tally stayed in memory. Its token, set again offline, showed it, and it then returned to the disk for good. | The disk is clean from `475e1ae3`, where that token still showed the rows. |
-| 5 | An edge that is wiped, and started with an earlier SQL file, takes a write over HTTP that an agreed policy forbids, and it counts. So does a cut-off edge on an old disk. | **Open:** `slices --seed 9205` |
+| 5 | An edge that is wiped, and started with an earlier SQL file, takes a write over HTTP that an agreed policy forbids, and it counts. So does a cut-off edge on an old disk. | [Fixed since](bugs/wiped-edge-forgot-the-rules.md) |
 | 6 | With a cap of 15 and an agreed count of 10, a phone adds 5 and syncs at an edge that is cut off alone. It is told that it is current, and its slice still lists the ad. | **Open:** the same seed. The cause was not isolated. |
 
 ## Every run

@@ -78,6 +78,33 @@ fn writes_that_an_edge_declines_do_not_hold_up_the_views() {
 }
 
 #[test]
+fn an_upload_that_is_refused_whole_does_not_hold_up_the_views() {
+    let cluster = Cluster::running(1);
+    let (mut phone, other) = (cluster.phone("a"), cluster.phone("b"));
+    let app = cluster.config("a").app;
+    let (plays, _) = app.relations().find(|(_, it)| it.name == "plays").unwrap();
+    let allowance = app.may_write("phone", plays).unwrap().amount as i64;
+    let mut written = 0;
+    let is_refused = (0..20).any(|_| {
+        phone.add("plays", 2, allowance).unwrap();
+        written += allowance;
+        !phone.sync().is_ok_and(|report| report.safe)
+    });
+    assert!(is_refused, "the subject never got over its pace");
+
+    // The first sync knows that it must pause. Once reopened, the phone has to be told again.
+    for count in [5, 10] {
+        play(&other, 5);
+        other.sync().unwrap();
+        assert!(!phone.sync().is_ok_and(|report| report.safe));
+        assert_eq!(phone.value("plays", 1).unwrap(), count.into());
+        assert_eq!(phone.value("plays", 2).unwrap(), written.into());
+        drop(phone);
+        phone = cluster.phone("a");
+    }
+}
+
+#[test]
 fn an_outside_token_with_no_role_needs_one_from_the_game_and_names_another_subject() {
     // {"iss":"login","aud":"game","sub":"a"}, unsigned: only edges check that.
     let token = "e30.eyJpc3MiOiJsb2dpbiIsImF1ZCI6ImdhbWUiLCJzdWIiOiJhIn0.";

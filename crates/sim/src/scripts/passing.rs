@@ -97,6 +97,26 @@ fn an_early_total_holds_up_no_add_to_another_key() -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_phones_later_add_shows_while_its_first_waits_under_an_early_total() -> Result<()> {
+    // After the pause, A suspects the total.
+    for pause_ms in [2000, 8000] {
+        let (mut world, _, away) = with_a_total_ahead_of_its_report()?;
+        let first = world.add_and_sync_briefly(3, A, 1)?;
+        world.run_for(pause_ms)?;
+        world.write_on_phone(0, (relation("impressions"), 1, TallyOp::Add(6)))?;
+        // A device calls a write safe only with all that it wrote before.
+        assert_eq!(world.visit(&[A])?, Stage::Saved);
+        assert_eq!(world.phones[0].device.stage(first), Stage::Saved);
+        let replica = world.edge(A).context("it runs")?.replica();
+        assert_eq!(replica.level(relation("impressions"), &1.into()).up, 1 + 6);
+        world.network.mend(&away);
+        assert_eq!((world.visit(&[A; 6])?, world.impressions()?), (Stage::Folded, vec![8; 9]));
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
 impl World {
     /// Has A count the 5 that `add` writes, and then loses the disks of A and B. All three keepers are
     /// short of that total, and the stand-in with the third copy is cut off. Gives its routes.
