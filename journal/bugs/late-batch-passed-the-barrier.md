@@ -10,4 +10,16 @@ A keeper that is short of a total [writes it into each new batch](judging-a-pass
 | Hold the offer as any total is held | It would wait for its own batch, and two late batches for each other. |
 | **Hold it for every exposed batch that is not late, and for the late ones before it** | Chosen. It may rest on its receiver at once. |
 
-**Open:** a restart of the edge or of a peer exposes batches again, in the order of their ids. A late batch may then go before an earlier late one that its total counts.
+## Which are before it
+
+At first that order was the barrier's own. But a restart of the edge or of a peer exposes batches again, in the order of their ids, and a late batch then went before an earlier one that its total may count.
+
+| Order | |
+|---|---|
+| By the totals that the batches name | Two batches may be late at different nodes, so totals do not order them. |
+| By arrival | It is lost in a restart too, and a carrier's copy becomes late after it arrives. |
+| **By a turn that a copy takes as it becomes late, stored with it** | Chosen. It costs about three bytes for each late batch. |
+
+A message now holds only consecutive turns. It used to wait only for the batches before its first, and so skipped any between its own. To wait for those instead would let two messages wait for each other. Retries deliver late batches in turn, or the held ones could fill the window.
+
+A late batch that was stored before turns were has turn 0, and those have no order among themselves.

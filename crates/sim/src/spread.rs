@@ -35,7 +35,7 @@ pub(super) struct Spread {
 
 impl Spread {
     /// Whether a total that counts it may be on an edge that lacks it.
-    fn may_be_published(&self) -> bool {
+    pub fn may_be_published(&self) -> bool {
         self.holders.len() >= DISKS
             || self.holders.union(&self.lost).count() + self.left_out >= DISKS
     }

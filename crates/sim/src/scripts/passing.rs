@@ -442,3 +442,39 @@ fn a_third_copy_explains_only_its_own_updates_and_only_once() -> Result<()> {
     }
     Ok(())
 }
+
+/// The total that a late batch names may count the late batches before it.
+#[test]
+fn late_batches_leave_in_the_order_that_they_came_though_their_keeper_restarts() -> Result<()> {
+    for (restarts, phones) in [false, true].into_iter().flat_map(|it| [(it, [0, 1]), (it, [1, 0])])
+    {
+        let (mut world, away) = while_the_third_copy_is_away(false)?;
+        let others = Vec::from_iter((0..6).map(EdgeId).filter(|&it| it != C));
+        let mut alone = world.isolate(C);
+        alone.retain(|it| !away.contains(it));
+        let first = world.record.claims.len();
+        for phone in phones {
+            world.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(7)))?;
+            world.sync(phone, C)?;
+            world.run_for(1000)?;
+        }
+        if restarts {
+            world.kill(C);
+        }
+        // Only stand-ins, which are sent one batch at a time.
+        let is_mate = |edge| [A, B].contains(&edge);
+        alone.retain(|&(from, to)| !is_mate(from) && !is_mate(to));
+        world.network.mend(&alone);
+        for _ in 0..10_000 {
+            world.run_for(2)?;
+            let [earlier, later] = [first, first + 1].map(|it| &world.record.claims[it].spread);
+            assert!(
+                earlier.may_be_published() || later.holders.is_subset(&earlier.holders),
+                "{later:?} has overtaken {earlier:?}"
+            );
+        }
+        let holders = &world.record.claims[first + 1].spread.holders;
+        assert!(others.iter().any(|it| holders.contains(it)), "the script has gone astray");
+    }
+    Ok(())
+}

@@ -30,6 +30,8 @@ pub(in crate::edge::ledger) struct PendingLog {
     taken: u64,
     /// How many batches it has held in this run.
     pub arrivals: u64,
+    /// The greatest [`Held::late_turn`] that it has given or read.
+    last_late_turn: u64,
     /// The batches that are no longer lone, though the disk says so.
     unsaved_copies: Vec<BatchId>,
     /// For each ledger, the sum of its batches' weights.
@@ -65,8 +67,9 @@ pub(in crate::edge::ledger) struct Held {
     pub is_probe: bool,
     /// It was sent here again while it was held.
     pub has_come_again: bool,
-    /// Whether this copy is [late](crate::edge::ledger::loss::unproven) for some total.
-    pub is_late: bool,
+    /// If this copy is [late](crate::edge::ledger::loss::unproven) for some total: its place in the order
+    /// in which copies became so, in any run. That total may count those before it, and none after it.
+    pub late_turn: Option<u64>,
     /// For a carried batch from a client: the keeper that it was sent to, while no other edge has been told of it.
     pub sole_keeper: Option<EdgeId>,
     /// Whether any edge has been told of a carried batch.
@@ -83,6 +86,10 @@ impl Held {
         self.sole_keeper = Some(edge).filter(|_| is_first || self.sole_keeper == Some(edge));
     }
 
+    pub fn is_late(&self) -> bool {
+        self.late_turn.is_some()
+    }
+
     pub fn body_bytes(&self) -> usize {
         self.weight_bytes - OVERHEAD_BYTES
     }
@@ -92,7 +99,7 @@ impl Held {
 #[derive(Serialize, Deserialize)]
 pub(in crate::edge::ledger) struct Header {
     chain: u32,
-    /// [`IS_COPY`] and [`IS_LATE`].
+    /// [`IS_COPY`], [`IS_LATE`] and [`HAS_TURN`].
     flags: u8,
     admitted: Runs,
 }
@@ -101,6 +108,14 @@ pub(in crate::edge::ledger) struct Header {
 const IS_COPY: u8 = 1;
 /// [`Batch::under`] follows the updates.
 const IS_LATE: u8 = 2;
+/// [`Held::late_turn`] follows that.
+const HAS_TURN: u8 = 4;
+
+struct Record {
+    header: Header,
+    batch: Batch,
+    late_turn: Option<u64>,
+}
 
 impl PendingLog {
     pub fn open(disk: &mut dyn Storage, now: Millis) -> Result<Self, OpenError> {
@@ -111,11 +126,17 @@ impl PendingLog {
         disk.scan(&Space::Batches.key(&[]), &mut |key, record| {
             // Nothing else decodes the updates of a batch that is only carried.
             let entry = parse_key(key).and_then(|id| decode(id, record));
-            match entry.filter(|(_, batch)| batch.updates().is_ok()) {
-                Some((Header { flags, admitted, .. }, batch)) => {
+            match entry.filter(|it| it.batch.updates().is_ok()) {
+                Some(Record { header: Header { flags, admitted, .. }, batch, late_turn }) => {
                     let is_copy = flags & IS_COPY != 0;
                     let is_copy = is_copy || copied.contains(&batch.id);
                     pending.index(&batch, record.len(), admitted, (!is_copy).then_some(now));
+                    if let Some(turn) =
+                        pending.get_mut(batch.id).and_then(|it| it.late_turn.as_mut())
+                    {
+                        *turn = late_turn.unwrap_or(0);
+                    }
+                    pending.last_late_turn = pending.last_late_turn.max(late_turn.unwrap_or(0));
                 }
                 None => result = Err(OpenError::Damaged("batch")),
             }
@@ -148,25 +169,33 @@ impl PendingLog {
     fn store(&self, batch: &Batch, disk: &mut dyn Storage) {
         let admitted = self.get(batch.id).map(|held| held.admitted.clone()).unwrap_or_default();
         let flags = if self.is_lone(batch.id) { 0 } else { IS_COPY };
-        let (flags, under) = match batch.under.is_empty() {
-            true => (flags, Bytes::new()),
-            false => (flags | IS_LATE, stored::encode(&batch.under)),
+        let (flags, [under, turn]) = match self.get(batch.id).and_then(|held| held.late_turn) {
+            None => (flags, Default::default()),
+            Some(turn) => {
+                (flags | IS_LATE | HAS_TURN, [stored::encode(&batch.under), stored::encode(&turn)])
+            }
         };
         let header = Header { chain: batch.chain, flags, admitted };
         disk.put(
             &key(batch.id),
-            &[stored::encode(&(header, &batch.body)), under, batch.edits.clone()].concat(),
+            &[stored::encode(&(header, &batch.body)), under, turn, batch.edits.clone()].concat(),
         );
     }
 
     /// Stores the totals that its copy of a batch is late for.
     pub fn set_under(&mut self, id: BatchId, under: Bytes, disk: &mut dyn Storage) {
+        let turn = self.next_late_turn();
         if let Some(held) = self.held.get_mut(&id)
             && let Some(batch) = Self::load(id, disk)
         {
-            held.is_late = true;
+            held.late_turn = Some(turn);
             self.store(&Batch { under, ..batch }, disk);
         }
+    }
+
+    fn next_late_turn(&mut self) -> u64 {
+        self.last_late_turn = self.last_late_turn.saturating_add(1);
+        self.last_late_turn
     }
 
     fn index(&mut self, batch: &Batch, bytes: usize, admitted: Runs, stand_in_at: Option<Millis>) {
@@ -180,16 +209,23 @@ impl PendingLog {
         *self.weights_bytes.entry(id.ledger).or_default() += weight_bytes;
         let arrival = self.arrivals;
         self.arrivals += 1;
-        let is_late = !batch.under.is_empty();
-        let held =
-            Held { place, arrival, admitted, is_late, has_edits, weight_bytes, ..Held::default() };
+        let late_turn = (!batch.under.is_empty()).then(|| self.next_late_turn());
+        let held = Held {
+            place,
+            arrival,
+            admitted,
+            late_turn,
+            has_edits,
+            weight_bytes,
+            ..Held::default()
+        };
         self.held.insert(id, held);
     }
 
     /// Reads a batch that the pending log holds. `None` means damage, and that the commit will fail.
     pub fn load(id: BatchId, disk: &mut dyn Storage) -> Option<Batch> {
         let entry = disk.get(&key(id)).and_then(|record| decode(id, &record));
-        require(entry, "batch", disk).map(|(_, batch)| batch)
+        require(entry, "batch", disk).map(|it| it.batch)
     }
 
     /// As [`Self::load`], with its updates decoded.
@@ -405,15 +441,19 @@ pub(in crate::edge) fn store_if_new(batch: &Batch, disk: &mut dyn Storage) {
     }
 }
 
-fn decode(id: BatchId, record: &[u8]) -> Option<(Header, Batch)> {
+fn decode(id: BatchId, record: &[u8]) -> Option<Record> {
     let ((header, body), rest): ((Header, Bytes), _) = stored::decode_front(record).ok()?;
-    let (under, edits) = match header.flags & IS_LATE {
+    let (under, rest) = match header.flags & IS_LATE {
         0 => (Bytes::new(), rest),
         _ => stored::decode_front(rest).ok()?,
     };
+    let (late_turn, edits) = match header.flags & HAS_TURN {
+        0 => (None, rest),
+        _ => stored::decode_front(rest).ok().map(|(turn, rest)| (Some(turn), rest))?,
+    };
     let edits = Bytes::copy_from_slice(edits);
     let batch = Batch { edits, under, ..Batch::new(id, header.chain, body) };
-    Some((header, batch))
+    Some(Record { header, batch, late_turn })
 }
 
 fn key(id: BatchId) -> Vec<u8> {

@@ -271,7 +271,7 @@ impl Ledgers {
 
     /// A `keeper` was short of the totals in `under` when an inquiry came, and took its batch to be new.
     fn on_late(&mut self, keeper: EdgeId, id: BatchId, under: &Bytes, disk: &mut dyn Storage) {
-        let held = self.pending.get(id).filter(|it| !it.is_late && !self.keeps(id.ledger));
+        let held = self.pending.get(id).filter(|it| !it.is_late() && !self.keeps(id.ledger));
         let Some(held) = held else { return };
         // A keeper that has started since the batch came may have fetched it in a page.
         let is_paged = |it| self.arrivals_before_run.get(it).is_some_and(|&it| held.arrival < it);
@@ -297,7 +297,7 @@ impl Ledgers {
         // It may have been folded since the retry was planned.
         let Some(held) = self.pending.get_mut(id) else { return Offered::Id(id) };
         held.note_told(peer);
-        let is_whole = retry == RetryKind::Deliver || is_carried && held.is_late;
+        let is_whole = retry != RetryKind::Ask || is_carried && held.is_late();
         let batch = is_whole.then(|| PendingLog::load(id, disk)).flatten();
         batch.map_or(Offered::Id(id), |batch| self.offer_to(peer, batch))
     }
@@ -314,7 +314,7 @@ impl Ledgers {
 
     fn on_keepers_holding(&mut self, keeper: EdgeId, holding: &Holding, io: &mut Io) {
         let &Holding { id, on_disk, folded, .. } = holding;
-        if !holding.under.is_empty() && self.pending.get(id).is_some_and(|held| !held.is_late) {
+        if !holding.under.is_empty() && self.pending.get(id).is_some_and(|held| !held.is_late()) {
             // The keeper took this copy to be new, but a total may count on it. It must be shown again.
             return self.ask_keeper(id, keeper, RetryKind::Ask, io.now);
         }
@@ -370,7 +370,7 @@ impl Ledgers {
         let is_first = self.pending.of_ledger(id.ledger).next() == Some(id);
         let held = self.pending.get_mut(id)?;
         if !is_on_their_disk {
-            return Some((RetryKind::Deliver, 0));
+            return Some((held.late_turn.map_or(RetryKind::Deliver, RetryKind::DeliverInTurn), 0));
         }
         held.waits = (held.waits + 1).min(WAITS_MAX);
         // One batch of each ledger does not back off as far, and finds out when the wait is over.
@@ -400,7 +400,9 @@ impl Ledgers {
         self.run_retries(io);
         self.find_stand_ins(io);
         self.find_third_disks(io);
-        for (to, offers) in std::mem::take(&mut self.offers) {
+        let turn_of = |offer: &Offered| self.pending.get(offer.late_batch()?)?.late_turn;
+        for (to, mut offers) in std::mem::take(&mut self.offers) {
+            offers.sort_by_key(turn_of);
             let mut offers = offers.into_iter().peekable();
             while offers.peek().is_some() {
                 let (mut message, mut bytes) = (Vec::new(), 0);
@@ -414,8 +416,14 @@ impl Ledgers {
                 if !plain.is_empty() {
                     io.send(to, Message::Offer(io.links.session(to), plain));
                 }
-                if !late.is_empty() {
-                    io.links.send_totals(to, Message::Offer(io.links.session(to), late));
+                // A message waits for the turns that it skips, so two that interleave would wait for each other.
+                let is_next =
+                    |a: &_, b: &_| turn_of(b) <= turn_of(a).map(|it| it.saturating_add(1));
+                let lengths = Vec::from_iter(late.chunk_by(is_next).map(<[_]>::len));
+                let mut late = late.into_iter();
+                for length in lengths {
+                    let run = late.by_ref().take(length).collect();
+                    io.links.send_totals(to, Message::Offer(io.links.session(to), run));
                 }
             }
         }

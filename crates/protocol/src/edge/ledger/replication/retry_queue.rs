@@ -18,7 +18,7 @@ const WINDOW_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub(in crate::edge::ledger) struct RetryQueue {
     planned: BTreeMap<BatchId, (Millis, RetryKind)>,
-    by_time: BTreeSet<(Millis, BatchId)>,
+    by_time: BTreeSet<(Millis, u64, BatchId)>,
     /// When each will count as lost, and its size.
     unanswered: BTreeMap<BatchId, (Millis, usize)>,
     unanswered_bytes: usize,
@@ -30,6 +30,18 @@ pub(in crate::edge::ledger) enum RetryKind {
     Ask,
     /// The peer lacks it: send it whole.
     Deliver,
+    /// The same for a late batch, which the barrier holds until those of earlier turns have gone.
+    DeliverInTurn(u64),
+}
+
+impl RetryKind {
+    /// Its place in the queue. Late batches go at once and in turn, or held ones would fill the window.
+    fn place(self, at: Millis, id: BatchId) -> (Millis, u64, BatchId) {
+        match self {
+            Self::DeliverInTurn(turn) => (0, turn, id),
+            Self::Ask | Self::Deliver => (at, 0, id),
+        }
+    }
 }
 
 impl RetryQueue {
@@ -40,7 +52,7 @@ impl RetryQueue {
     pub fn plan(&mut self, id: BatchId, retry: RetryKind, at: Millis) {
         self.cancel(id);
         self.planned.insert(id, (at, retry));
-        self.by_time.insert((at, id));
+        self.by_time.insert(retry.place(at, id));
     }
 
     /// Plans a question at once, unless that could overtake the batch itself.
@@ -53,16 +65,16 @@ impl RetryQueue {
     /// Makes every retry for `ledger` due now.
     pub fn make_due(&mut self, ledger: LedgerId, now: Millis) {
         let planned = self.planned.range_mut(BatchId::first_of(ledger)..);
-        for (&id, (at, _)) in planned.take_while(|(id, _)| id.ledger == ledger) {
-            self.by_time.remove(&(*at, id));
+        for (&id, (at, retry)) in planned.take_while(|(id, _)| id.ledger == ledger) {
+            self.by_time.remove(&retry.place(*at, id));
             *at = now.min(*at);
-            self.by_time.insert((*at, id));
+            self.by_time.insert(retry.place(*at, id));
         }
     }
 
     pub fn cancel(&mut self, id: BatchId) {
-        if let Some((at, _)) = self.planned.remove(&id) {
-            self.by_time.remove(&(at, id));
+        if let Some((at, retry)) = self.planned.remove(&id) {
+            self.by_time.remove(&retry.place(at, id));
         }
         if let Some((_, bytes)) = self.unanswered.remove(&id) {
             self.unanswered_bytes -= bytes;
@@ -77,7 +89,7 @@ impl RetryQueue {
 
     /// The next retry, if one is due and the window has room. [`Self::note_sent`] takes it off.
     pub fn next(&self, now: Millis) -> Option<(BatchId, RetryKind)> {
-        let &(at, id) = self.by_time.first()?;
+        let &(at, _, id) = self.by_time.first()?;
         let has_room =
             self.unanswered.len() < WINDOW_BATCHES && self.unanswered_bytes < WINDOW_BYTES;
         (at <= now && has_room).then(|| (id, self.planned[&id].1))

@@ -13,7 +13,7 @@
 //!
 //! Cost: a keeper that is sent a batch tells the other mate so. Totals wait for the slower mate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::Combine;
 
@@ -298,23 +298,29 @@ impl Ledgers {
         if self.barrier.is_marked && self.barrier.ledgers().all(|it| self.keeps(it)) {
             self.mark_carried(false, io.disk);
         }
-        let Barrier { exposed, places, receivers, next_place, .. } = &mut self.barrier;
+        let Barrier { exposed, receivers, next_place, .. } = &mut self.barrier;
         let (now, piece_bytes) = (io.now, self.tuning.piece_bytes);
         let evidence = |to, message: &Message| tree.evidence_for(message.totals(to, &tree.shape));
         io.links.release(*next_place, now, evidence, |links, to, message, place, waited_ms| {
             // Late batches go in turn, or each would wait for the others, and for itself.
-            let first_offered = match message {
+            let offered = match message {
                 Message::Offer(_, offers) => {
-                    let own = offers.iter().filter_map(|it| places.get(&it.late_batch()?));
-                    Some(own.min().copied().unwrap_or(0))
+                    Some(BTreeSet::from_iter(offers.iter().filter_map(Offered::late_batch)))
                 }
                 _ => None,
             };
-            let is_awaited = |&(&at, it): &(&u64, &Exposed)| {
-                first_offered.is_none_or(|first| at < first)
-                    || self.pending.get(it.id).is_some_and(|held| !held.is_late)
+            let turn_of = |id| self.pending.get(id)?.late_turn;
+            // One that has been folded meanwhile may have been the last of all.
+            let last_turn =
+                offered.iter().flatten().map(|&id| turn_of(id).unwrap_or(u64::MAX)).max();
+            let is_awaited = |&(_, it): &(&u64, &Exposed)| {
+                offered
+                    .as_ref()
+                    .is_none_or(|own| !own.contains(&it.id) && turn_of(it.id) < last_turn)
             };
-            if !exposed.range(..place).any(|it| is_awaited(&it)) {
+            // A total may count an earlier batch of the same message, and then rests on its receiver.
+            let is_counted = |it: &Exposed| offered.is_none() || turn_of(it.id) < last_turn;
+            if !exposed.range(..place).any(|(_, it)| is_counted(it)) {
                 return Clearance::Free;
             }
             let is_lacked = |id| !links.confirmations.holders(id).any(|it| it == to);
@@ -324,7 +330,7 @@ impl Ledgers {
             // Totals that rest on the receiver hold up its own, so a third disk is given its chance.
             let is_overdue = waited_ms >= DETOUR_MS;
             let has_no_third =
-                is_overdue || first_offered.is_some() || links.alive(now).all(|it| it == to);
+                is_overdue || offered.is_some() || links.alive(now).all(|it| it == to);
             if !has_no_third || links.may_be_dead(to) {
                 return Clearance::Held;
             }
