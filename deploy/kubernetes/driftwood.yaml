@@ -64,7 +64,8 @@ spec:
       initContainers:
         # The edge gets only its own keys. It keeps its copy of the folder current, so that is made once.
         - name: keys
-          image: driftwood:0.1.0
+          # Driftwood's image has no shell or tar.
+          image: debian:bookworm-slim
           command:
             - sh
             - -c

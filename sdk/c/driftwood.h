@@ -332,6 +332,9 @@ const char *driftwood_error_message(void);
 // Frees the rows, and leaves them empty.
 void driftwood_rows_free(struct DriftwoodRows *rows);
 
+// Which build this is: its release and commit, and its storage and protocol versions. Do not free it.
+const char *driftwood_version(void);
+
 #ifdef __cplusplus
 }  // extern "C"
 #endif  // __cplusplus

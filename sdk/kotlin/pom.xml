@@ -50,4 +50,24 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- -Djna.platform=linux-x86-64 puts the native library in the jar, where JNA finds it. -->
+    <profile>
+      <id>with-library</id>
+      <activation>
+        <property>
+          <name>jna.platform</name>
+        </property>
+      </activation>
+      <build>
+        <resources>
+          <resource>
+            <directory>lib</directory>
+            <targetPath>${jna.platform}</targetPath>
+          </resource>
+        </resources>
+      </build>
+    </profile>
+  </profiles>
 </project>

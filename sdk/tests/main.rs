@@ -46,6 +46,16 @@ fn the_c_header_is_current() {
 }
 
 #[test]
+fn a_python_game_can_tell_which_build_it_has() {
+    let folder = programs::bundle(Language::Python);
+    let mut game = Command::new("python3");
+    game.current_dir(&folder).args(["-c", "import driftwood; print(driftwood.version())"]);
+    let said = programs::output_of(&mut game);
+    assert_eq!(said.trim(), driftwood_version::version());
+    assert!(said.starts_with(concat!(env!("CARGO_PKG_VERSION"), " (")), "{said}");
+}
+
+#[test]
 fn a_python_game_names_its_proxy_and_its_role() {
     const GAME: &str = r#"
 import driftwood, socket, sys

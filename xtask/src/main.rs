@@ -10,6 +10,7 @@ mod javascript;
 mod links;
 mod mutants;
 mod python;
+mod release;
 mod sdk;
 mod shell;
 mod tools;
@@ -61,6 +62,8 @@ enum Chore {
         #[arg(long, conflicts_with = "names")]
         check: bool,
     },
+    /// Build the command, its container image and the SDKs' packages, in target/dist.
+    Release(release::Options),
     /// Build the SDKs for C, Unity, Kotlin, Python and Swift, in target/sdk.
     Sdk,
     /// Check format, lints, tests, doc examples and documentation, and then play the fault cases.
@@ -83,7 +86,8 @@ fn main() -> ExitCode {
         Chore::LintScripts => check::lint_scripts(),
         Chore::Mutants { check: true, .. } => mutants::check_types(),
         Chore::Mutants { names, .. } => mutants::run(&names),
-        Chore::Sdk => sdk::run(),
+        Chore::Release(options) => release::run(&options),
+        Chore::Sdk => sdk::build().map(drop),
         Chore::Test => check::run(),
         Chore::Upgrade(options) => upgrade::run(&options),
     };

@@ -6,6 +6,7 @@ use std::{
         consts::{DLL_PREFIX, DLL_SUFFIX},
     },
     fs,
+    path::PathBuf,
     process::Command,
 };
 
@@ -17,20 +18,24 @@ use crate::shell::{self, cargo, target};
 const SQLITE_UNUSED: &str = "-USQLITE_ENABLE_FTS3 -USQLITE_ENABLE_FTS3_PARENTHESIS \
     -USQLITE_ENABLE_FTS5 -USQLITE_ENABLE_RTREE -USQLITE_ENABLE_STAT4 -DSQLITE_OMIT_JSON";
 
-pub fn run() -> Result<()> {
-    let sqlite = format!("{} {SQLITE_UNUSED}", env::var("LIBSQLITE3_FLAGS").unwrap_or_default());
+/// Returns the folder that has the SDKs.
+pub fn build() -> Result<PathBuf> {
     // Cargo skips link-time optimisation if it is also to make a Rust library.
     let mut build = cargo("rustc --profile small --package driftwood-sdk --crate-type cdylib");
-    // The bindings are made from its symbols, so it is stripped only afterwards.
-    build.args(["--", "-Cstrip=none"]);
-    shell::run(build.env("LIBSQLITE3_FLAGS", sqlite.trim()))?;
+    // Strips all but the exported symbols, from which the bindings are made.
+    build.args(["--", "-Cstrip=debuginfo", "-Clink-arg=-Wl,-x"]);
+    shell::run(with_small_sqlite(&mut build))?;
     let name = format!("{DLL_PREFIX}driftwood_sdk{DLL_SUFFIX}");
-    let (library, out) = (target()?.join("small").join(&name), target()?.join("sdk"));
+    let (library, out) = (target()?.join("small").join(name), target()?.join("sdk"));
     _ = fs::remove_dir_all(&out);
-    shell::run(cargo("run --package driftwood-sdk-bundle --").arg(&library).arg(&out))?;
-    let strip_each = ["-name", &name, "-exec", "strip", "{}", "+"];
-    shell::run(Command::new("find").arg(&out).args(strip_each))?;
-    let size_mb = fs::metadata(out.join("c").join(name))?.len() as f64 / 1e6;
+    shell::run(cargo("run --bin bundle --").arg(&library).arg(&out))?;
+    let size_mb = fs::metadata(library)?.len() as f64 / 1e6;
     eprintln!("\nThe SDKs are in {}. The stripped library is {size_mb:.2} MB.", out.display());
-    Ok(())
+    Ok(out)
+}
+
+/// Has `build` compile only as much of SQLite as a device uses.
+pub fn with_small_sqlite(build: &mut Command) -> &mut Command {
+    let flags = format!("{} {SQLITE_UNUSED}", env::var("LIBSQLITE3_FLAGS").unwrap_or_default());
+    build.env("LIBSQLITE3_FLAGS", flags.trim())
 }

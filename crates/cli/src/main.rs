@@ -22,7 +22,7 @@ use driftwood_edge::ServeError;
 #[derive(Parser)]
 #[command(
     name = "driftwood",
-    version,
+    version = driftwood_version::version(),
     after_help = "\
 To start:
   driftwood check app.sql

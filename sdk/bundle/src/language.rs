@@ -43,6 +43,10 @@ impl Language {
     /// Writes the whole SDK to `out`, around the native `library`.
     pub fn bundle(self, library: &Path, out: &Path) -> Result<()> {
         copy_folder(&sources().join(self.folder()), out)?;
+        if let Self::Python = self {
+            // It builds the library from the checkout, so pip can use it only there.
+            fs::remove_file(out.join("pyproject.toml"))?;
+        }
         let (bindings, library_folder) = match self {
             Self::C => (None, ""),
             Self::CSharp => (None, "Plugins"),
@@ -51,19 +55,24 @@ impl Language {
             Self::Swift => (Some((TargetLanguage::Swift, "")), ""),
         };
         if let Some((language, folder)) = bindings {
-            generate(GenerateOptions {
-                languages: vec![language],
-                source: library.to_path_buf().try_into()?,
-                out_dir: out.join(folder).try_into()?,
-                config_override: Some(sources().join("bundle/uniffi.toml").try_into()?),
-                ..GenerateOptions::default()
-            })?;
+            write_bindings(language, library, &out.join(folder))?;
         }
         let (folder, name) = (out.join(library_folder), library.file_name().unwrap_or_default());
         fs::create_dir_all(&folder)?;
         let copied = fs::copy(library, folder.join(name));
         copied.map(drop).with_context(|| format!("cannot copy {}", library.display()))
     }
+}
+
+/// Writes to `out` the code by which `language` calls the native `library`.
+pub fn write_bindings(language: TargetLanguage, library: &Path, out: &Path) -> Result<()> {
+    generate(GenerateOptions {
+        languages: vec![language],
+        source: library.to_path_buf().try_into()?,
+        out_dir: out.to_path_buf().try_into()?,
+        config_override: Some(sources().join("bundle/uniffi.toml").try_into()?),
+        ..GenerateOptions::default()
+    })
 }
 
 fn copy_folder(from: &Path, to: &Path) -> Result<()> {

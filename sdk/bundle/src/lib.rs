@@ -4,4 +4,4 @@ mod header;
 mod language;
 
 pub use header::{header, header_path};
-pub use language::{Language, sources};
+pub use language::{Language, sources, write_bindings};

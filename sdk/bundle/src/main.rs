@@ -9,6 +9,10 @@ fn main() -> Result<()> {
     let [library, out] = &Vec::from_iter(env::args_os().skip(1).map(PathBuf::from))[..] else {
         bail!("give the native library, and a folder for the SDKs");
     };
-    fs::write(header_path(), header()?)?;
+    // Touching a source would have the next build link the library again.
+    let header = header()?;
+    if fs::read_to_string(header_path())? != header {
+        fs::write(header_path(), header)?;
+    }
     Language::ALL.iter().try_for_each(|it| it.bundle(library, &out.join(it.folder())))
 }

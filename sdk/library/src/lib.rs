@@ -25,4 +25,10 @@ pub use values::{Operation, Rows, Value, Write};
 #[global_allocator]
 static ALLOCATOR: driftwood::Allocator = driftwood::Allocator;
 
+/// Which build this is: its release and commit, and its storage and protocol versions.
+#[uniffi::export]
+pub fn version() -> String {
+    driftwood_version::version().to_owned()
+}
+
 uniffi::setup_scaffolding!();

@@ -1,7 +1,7 @@
 """A Driftwood device: a replica in a folder, which works offline. See docs/building/sdk.md."""
 
 from .device import Device, Write
-from .driftwood_sdk import DriftwoodError, Status, SyncReport
+from .driftwood_sdk import DriftwoodError, Status, SyncReport, version
 from .events import Change, Stream, Sync
 
-__all__ = ["Change", "Device", "DriftwoodError", "Status", "Stream", "Sync", "SyncReport", "Write"]
+__all__ = ["Change", "Device", "DriftwoodError", "Status", "Stream", "Sync", "SyncReport", "Write", "version"]

@@ -11,6 +11,9 @@ namespace Driftwood
     {
         readonly Handle device;
 
+        /// <summary>Which build the library is: its release and commit, and its storage and protocol versions.</summary>
+        public static string Version => Marshalling.Text(driftwood_version());
+
         /// <summary>Opens the device in its folder, or makes a new one there.</summary>
         public Device(Options options)
         {

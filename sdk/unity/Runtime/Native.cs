@@ -93,5 +93,6 @@ namespace Driftwood
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_sync_watch_poll(Handle watch, uint timeoutMs, out SyncReport report);
         [DllImport(Library, CallingConvention = C)] internal static extern void driftwood_sync_watch_free(IntPtr watch);
         [DllImport(Library, CallingConvention = C)] static extern IntPtr driftwood_error_message();
+        [DllImport(Library, CallingConvention = C)] internal static extern IntPtr driftwood_version();
     }
 }

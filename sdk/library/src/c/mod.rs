@@ -13,3 +13,4 @@ mod device;
 mod events;
 mod result;
 mod rows;
+mod version;
