@@ -95,3 +95,4 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [checking-slices](checking-slices.md): an independent check of slices, write policies and the redo log, with every run
 - [costs-of-healing-and-tags](costs-of-healing-and-tags.md): what a return costs after healing and tagged messages, and storms with faults on a crowded machine
 - [slicing-views](slicing-views.md): where claims go in a plan, the index of slices, and what it costs
+- [releasing](releasing.md): a static command, an image with no base, the wheel, and naming a build
