@@ -54,7 +54,10 @@ impl Maintained {
         let views = views.iter().map(|&view| (view, Factors::of(app, view), None)).collect();
         let mut maintained = Self::compile(app, views, None, None, purpose, tallies);
         let scanned = maintained.scans.clone().into_iter();
-        for (table, source) in scanned.filter(|(id, _)| app[*id].tally_kind().is_none()) {
+        let mut tables = Vec::from_iter(scanned.filter(|(id, _)| app[*id].tally_kind().is_none()));
+        // The largest goes last, so that each of its rows passes the joins while it is in the cache.
+        tables.sort_by_key(|&(table, _)| rows_of(table).len());
+        for (table, source) in tables {
             maintained.load(source, rows_of(table).iter(), tallies);
         }
         maintained

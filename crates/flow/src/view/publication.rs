@@ -253,7 +253,10 @@ impl Publication {
                 send(&mut self.delta.bounds, tally, key, level);
             }
         }
-        for id in self.scans.keys().copied().collect::<Vec<_>>() {
+        let mut tables = Vec::from_iter(self.scans.keys().copied());
+        // The largest goes last, so that each of its rows passes the joins while it is in the cache.
+        tables.sort_by_cached_key(|&id| catalog.table(id).incarnations().count());
+        for id in tables {
             let table = catalog.table(id);
             for (presence, incarnation) in table.incarnations() {
                 let birth = Transition { table, presence, before: None, after: Some(incarnation) };
