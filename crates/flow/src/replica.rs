@@ -87,9 +87,17 @@ struct Derived {
 impl Replica {
     /// An empty replica that maintains every view, a sliced one from when it is first [opened](Self::open_for).
     pub fn new(app: Arc<App>) -> Self {
-        let mut replica = Self { maintains_all: true, ..Self::inputs_only(app) };
-        replica.maintain_missing(&[]);
+        let mut replica = Self::inputs_only(app);
+        replica.maintain_all();
         replica
+    }
+
+    /// Maintains every view from now on, as a [new](Self::new) replica does. Deriving views from whole
+    /// tables is quicker than maintaining them while the tables are loaded.
+    pub fn maintain_all(&mut self) {
+        self.derived.pass_on_rises();
+        self.maintains_all = true;
+        self.maintain_missing(&[]);
     }
 
     /// An empty replica that maintains no view until one is watched.

@@ -25,7 +25,7 @@ mod transfer;
 mod unsettled;
 mod wire;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, thread};
 
 use bytes::Bytes;
 use deferred::Deferred;
@@ -60,6 +60,9 @@ use crate::{
 
 /// How often relayed edits are gone through. A device has each edge's in order, but not all of them.
 const RELAY_PASSES: usize = 4;
+
+/// With a checkpoint of this size, a start derives views on two threads. See journal/large-tables.md.
+const PARALLEL_START_BYTES: usize = 1 << 20;
 
 pub(super) struct Edits {
     pub latest: Replica,
@@ -97,7 +100,7 @@ impl Edits {
         tuning: Tuning,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
-        let mut latest = Replica::new(version.app.clone());
+        let mut latest = Replica::inputs_only(version.app.clone());
         let mut safe = Publisher::new(safe_version.app.clone(), run);
         latest.set_calendar(driftwood_flow::Calendar { today: charter.date, agreed: charter.date });
         safe.close_days(charter.date);
@@ -142,8 +145,24 @@ impl Edits {
             sources: BTreeMap::new(),
             transfer: Transfer::load(disk)?,
         };
-        edits.upgrade(&version.app, &safe_version.app, vocabulary.clone());
+        edits.derive_views(checkpoint_bytes >= PARALLEL_START_BYTES);
         Ok(edits)
+    }
+
+    /// Derives both replicas' views from the tables that have been read. The replicas share nothing
+    /// that changes, so the outcome is the same `in_parallel`.
+    fn derive_views(&mut self, in_parallel: bool) {
+        let Self { latest, safe, vocabulary, .. } = self;
+        latest.keep_tallies_of(vocabulary);
+        safe.upgrade(safe.replica().app().clone(), vocabulary);
+        thread::scope(|scope| {
+            if in_parallel {
+                scope.spawn(|| latest.maintain_all());
+            } else {
+                latest.maintain_all();
+            }
+            safe.publish_for_devices();
+        });
     }
 
     /// Has each replica read by its application, and keep all of `vocabulary`.
