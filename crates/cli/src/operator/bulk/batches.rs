@@ -1,15 +1,19 @@
 //! Operations of any number, written in batches that each apply all or not at all.
 //!
 //! Invariant: when it stops early, it says which lines were written, and none after them was, save
-//! for one batch that it reports as in doubt. It holds one batch at a time.
+//! for one batch that it reports as in doubt. It holds two batches at most: a file's next one is read
+//! while the last is being written.
 
 use std::{
     collections::VecDeque,
+    iter::Fuse,
+    panic::resume_unwind,
     process,
     sync::{
         Mutex, PoisonError,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    thread,
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -47,6 +51,14 @@ struct Unwritten {
     size_bytes: usize,
 }
 
+/// The input, of which some lines have been read.
+struct Queue<Lines> {
+    lines: Fuse<Lines>,
+    unwritten: VecDeque<Unwritten>,
+    /// What is wrong with the line after those. It is reported when its batch is due.
+    failure: Option<anyhow::Error>,
+}
+
 /// How many lines were written, and the last reply, with the least state that any reached.
 /// `None` if there were none to write.
 pub(super) fn write(
@@ -56,13 +68,16 @@ pub(super) fn write(
     mut wait: Durability,
     progress: &ProgressBar,
 ) -> Result<Option<(usize, WriteReply)>> {
-    let mut lines = lines.filter(|line| !line.as_ref().is_ok_and(|it| it.number <= skip));
+    let lines = lines.filter(|line| !line.as_ref().is_ok_and(|it| it.number <= skip));
+    let mut queue = Queue { lines: lines.fuse(), unwritten: VecDeque::new(), failure: None };
     let (mut written, mut lines_done, mut last) = (0, skip, None);
-    let (mut unwritten, mut bytes_max) = (VecDeque::new(), BATCH_BYTES);
+    let mut bytes_max = BATCH_BYTES;
     stop_between_batches(skip, progress.clone())?;
+    // Only a file has a length. A pipe may stay silent, and that must not hold up a batch's outcome.
+    let reads_ahead = progress.length().is_some_and(|bytes| bytes > 0);
     loop {
         let stopped = |error| stopped(&error, lines_done);
-        let batch = next_batch(&mut lines, &mut unwritten, bytes_max);
+        let batch = queue.next_batch(bytes_max);
         let mut noted = LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner);
         *noted = None;
         let Batch { ops, line_numbers, line_count, size_bytes } = batch.map_err(stopped)?;
@@ -70,14 +85,20 @@ pub(super) fn write(
             return Err(stopped(anyhow!("interrupted")));
         }
         let Some(&last_line) = line_numbers.last() else { break };
-        let outcome = client.write(ops, wait);
+        let outcome = thread::scope(|scope| {
+            let writing = scope.spawn(|| client.write(ops, wait));
+            if reads_ahead {
+                queue.fill(line_count, bytes_max);
+            }
+            writing.join().unwrap_or_else(|panic| resume_unwind(panic))
+        });
         // A proxy's limit is not known until it is met.
         let can_shrink = line_count > 1 && bytes_max > 0;
         if can_shrink && matches!(outcome, Err(Error::Refused { code: ErrorCode::TooLarge, .. })) {
             (bytes_max, *noted) = (size_bytes.min(bytes_max) / 2, Some(lines_done));
             continue;
         }
-        unwritten.drain(..line_count);
+        queue.unwritten.drain(..line_count);
         let reply = outcome.map_err(|error| match error {
             Error::InDoubt { .. } => {
                 anyhow!("{}\nThen go on with --skip {last_line}.", explain(error))
@@ -112,28 +133,46 @@ fn stop_between_batches(skip: usize, progress: ProgressBar) -> Result<()> {
     })?)
 }
 
-/// The first `unwritten` lines, to which it adds from `lines` as needed. Empty at the end of the input.
-fn next_batch(
-    lines: &mut impl Iterator<Item = Result<Line<Vec<Operation>>>>,
-    unwritten: &mut VecDeque<Unwritten>,
-    bytes_max: usize,
-) -> Result<Batch> {
-    let mut batch = Batch::default();
-    while batch.ops.len() < BATCH_OPERATIONS && batch.size_bytes <= bytes_max {
-        if batch.line_count == unwritten.len() {
-            let Some(Line { number, content }) = lines.next().transpose()? else { break };
-            let ops = content.with_context(|| format!("line {number}"))?;
-            let sizes = ops.iter().map(|op| serde_json::to_vec(op).map(|json| json.len()));
-            let size_bytes = sizes.sum::<Result<_, _>>()?;
-            unwritten.push_back(Unwritten { number, ops, size_bytes });
+impl<Lines: Iterator<Item = Result<Line<Vec<Operation>>>>> Queue<Lines> {
+    /// The first lines that are not written yet. Empty at the end of the input.
+    fn next_batch(&mut self, bytes_max: usize) -> Result<Batch> {
+        let line_count = match self.fill(0, bytes_max) {
+            Some(end) => end,
+            None => self.failure.take().map_or(Ok(self.unwritten.len()), Err)?,
+        };
+        let mut batch = Batch { line_count, ..Batch::default() };
+        for line in self.unwritten.range(..line_count) {
+            batch.ops.extend_from_slice(&line.ops);
+            batch.line_numbers.resize(batch.ops.len(), line.number);
+            batch.size_bytes += line.size_bytes;
         }
-        let line = &unwritten[batch.line_count];
-        batch.ops.extend_from_slice(&line.ops);
-        batch.line_numbers.resize(batch.ops.len(), line.number);
-        batch.size_bytes += line.size_bytes;
-        batch.line_count += 1;
+        Ok(batch)
     }
-    Ok(batch)
+
+    /// Reads until the unwritten lines from `start` on fill a batch, and says where that ends.
+    /// `None` if the input ends or fails first.
+    fn fill(&mut self, start: usize, bytes_max: usize) -> Option<usize> {
+        let (mut end, mut op_count, mut size_bytes) = (start, 0, 0);
+        while op_count < BATCH_OPERATIONS && size_bytes <= bytes_max {
+            if end == self.unwritten.len() && self.failure.is_none() {
+                self.failure = self.read_line().err();
+            }
+            let line = self.unwritten.get(end)?;
+            op_count += line.ops.len();
+            size_bytes += line.size_bytes;
+            end += 1;
+        }
+        Some(end)
+    }
+
+    fn read_line(&mut self) -> Result<()> {
+        let Some(Line { number, content }) = self.lines.next().transpose()? else { return Ok(()) };
+        let ops = content.with_context(|| format!("line {number}"))?;
+        let sizes = ops.iter().map(|op| serde_json::to_vec(op).map(|json| json.len()));
+        let size_bytes = sizes.sum::<Result<_, _>>()?;
+        self.unwritten.push_back(Unwritten { number, ops, size_bytes });
+        Ok(())
+    }
 }
 
 /// Turns the edge's `ops[3]: …` into the line that the operation came from.
