@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use driftwood::WriteId;
+use driftwood::{Row, WriteId};
 
 use crate::{
-    Listener, Options, Rows, SyncWatch, Value, Write, bell::Bell, error::Result, sync::Syncer,
-    values,
+    Listener, Options, PickledRows, Rows, SyncWatch, Value, Write, bell::Bell, error::Result,
+    sync::Syncer, values,
 };
 
 /// A replica in a folder. Any thread may use it.
@@ -99,10 +99,18 @@ impl Device {
         after: Option<Vec<Value>>,
         limit: Option<u32>,
     ) -> Result<Rows> {
-        let (key, limit) = (values::key(key)?, limit.map_or(usize::MAX, |limit| limit as usize));
-        let after = after.map(|row| values::key(&row)).transpose()?;
-        let rows = self.device.select(name, &key, after.as_deref(), limit)?;
-        Ok(Rows::new(&self.columns(name), rows))
+        Ok(Rows::new(&self.columns(name), self.select(name, key, after, limit)?))
+    }
+
+    /// The same rows, in the form that Python reads fastest.
+    pub fn pickled_rows(
+        &self,
+        name: &str,
+        key: &[Value],
+        after: Option<Vec<Value>>,
+        limit: Option<u32>,
+    ) -> Result<PickledRows> {
+        Ok(PickledRows::new(self.columns(name), &self.select(name, key, after, limit)?))
     }
 
     /// How many rows `name` has.
@@ -177,6 +185,18 @@ impl Device {
 }
 
 impl Device {
+    fn select(
+        &self,
+        name: &str,
+        key: &[Value],
+        after: Option<Vec<Value>>,
+        limit: Option<u32>,
+    ) -> Result<Vec<Row>> {
+        let (key, limit) = (values::key(key)?, limit.map_or(usize::MAX, |limit| limit as usize));
+        let after = after.map(|row| values::key(&row)).transpose()?;
+        Ok(self.device.select(name, &key, after.as_deref(), limit)?)
+    }
+
     fn columns(&self, name: &str) -> Vec<String> {
         let app = self.device.app();
         let columns = app.find(name).into_iter().flat_map(|id| &app[id].columns);

@@ -11,13 +11,15 @@ mod device;
 mod error;
 mod listener;
 mod options;
+mod pickle;
 mod sync;
 mod values;
 
 pub use device::{Device, Status};
 pub use error::DriftwoodError;
-pub use listener::{Change, Listener};
+pub use listener::{Change, Listener, PickledChange};
 pub use options::Options;
+pub use pickle::PickledRows;
 pub use sync::{SyncReport, SyncWatch};
 pub use values::{Operation, Rows, Value, Write};
 

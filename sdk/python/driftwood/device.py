@@ -2,10 +2,11 @@
 
 import os
 from datetime import date
+from types import SimpleNamespace
 
 from . import driftwood_sdk as native
 from .events import Change, Stream, Sync
-from .values import from_rows, from_value, to_key
+from .values import from_pickled, from_rows, from_value, to_key
 
 
 class Write:
@@ -108,7 +109,7 @@ class Device:
     def rows(self, name, key=(), *, after=None, limit=None):
         """The rows that start with `key` and follow the row `after`, in order, as named tuples."""
         last = None if after is None else to_key(after)
-        return from_rows(self._native.rows(name, to_key(key), last or None, limit))
+        return from_pickled(self._native.pickled_rows(name, to_key(key), last or None, limit))
 
     def count(self, name):
         """How many rows there are."""
@@ -121,8 +122,8 @@ class Device:
     def changes(self, name):
         """A Stream of each Change of a variable or view. The first is a reset."""
         return Stream(
-            self._native.listen(name),
-            lambda it: Change(it.is_reset, from_rows(it.removed), from_rows(it.added)),
+            SimpleNamespace(poll=self._native.listen(name).poll_pickled),
+            lambda it: Change(it.is_reset, from_pickled(it.removed), from_pickled(it.added)),
         )
 
     def sync(self):

@@ -1,12 +1,14 @@
 """Python's own values, to the library's and back."""
 
+import pickle
 from collections import namedtuple
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 from functools import lru_cache
+from itertools import repeat
 from uuid import UUID
 
-from .driftwood_sdk import Value
+from .driftwood_sdk import PickledRows, Value
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
@@ -62,6 +64,16 @@ def from_value(value):
 def from_rows(rows):
     row_type = _row_type(tuple(rows.columns))
     return [row_type._make(map(from_value, row)) for row in rows.values]
+
+
+def from_pickled(rows: PickledRows) -> list[tuple]:
+    # The library has just made this pickle. It holds only lists, numbers, text and bytes.
+    columns = pickle.loads(rows.pickle)
+    for place, sample in enumerate(rows.samples):
+        if convert := _FROM_NATIVE.get(type(sample)):
+            columns[place] = [None if value is None else convert(value) for value in columns[place]]
+    # Unlike `_make`, this runs no Python for each row.
+    return list(map(tuple.__new__, repeat(_row_type(tuple(rows.columns))), zip(*columns)))
 
 
 @lru_cache(maxsize=256)
