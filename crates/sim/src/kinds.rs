@@ -85,6 +85,8 @@ const PAIRS: &[&str] = &[
     "--days --slices",
     "--tokens --upgrades",
     "--tokens --seals",
+    "--waves",
+    "--waves --changes",
 ];
 
 // The options that choose what a seed plays. A doc comment would replace the command's help.
@@ -104,6 +106,9 @@ pub(super) struct Kind {
     /// Give the sealed ledger a summary of many pages, like that of a ledger with many writers.
     #[arg(long, requires = "seals")]
     large_summaries: bool,
+    /// Give the tree of totals several levels, and have edges report in waves, as busy ones do.
+    #[arg(long)]
+    waves: bool,
     /// Apply new SQL files too, and update the phones' games, among all else.
     #[arg(long)]
     upgrades: bool,
@@ -184,6 +189,7 @@ impl Kind {
             has_export: self.export,
             ..mix
         };
+        let mix = if self.waves { mix.with_waves(seed) } else { mix };
         let mix = if self.slices { mix.with_slices(seed) } else { mix };
         let mix = if self.healing { mix.with_healing(seed) } else { mix };
         let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };

@@ -256,6 +256,15 @@ impl Mix {
         self
     }
 
+    /// The same, with a tree of two or three levels. Its edges are always busy, or now and then.
+    pub fn with_waves(mut self, seed: u64) -> Self {
+        let rng = &mut StdRng::seed_from_u64(seed.rotate_left(24));
+        self.edges = self.edges.clamp(pick(rng, &[9, 9, 10, 15]), 24);
+        self.tuning.fan_out = 2;
+        self.tuning.busy_totals = pick(rng, &[0, 0, 20]);
+        self
+    }
+
     pub fn draw(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
         let edges = match rng.random_range(0..200) {

@@ -120,7 +120,7 @@ impl Edge {
             self.confirm_version(disk);
         }
         let is_understood = self.understands(&envelope);
-        let Envelope { message, resting, evidence, .. } = envelope;
+        let Envelope { mut message, resting, evidence, .. } = envelope;
         // What an earlier run had may have gone with its disk. And a retired edge takes no batch.
         if resting.as_ref().is_some_and(|it| it.run != self.links.run() || self.is_retired()) {
             *self.counts.events.entry("totals_without_their_batches_dropped").or_default() += 1;
@@ -140,6 +140,11 @@ impl Edge {
             &mut self.state;
         if let Some(resting) = resting {
             ledgers.bear_totals(from, &resting.enclosed, tree, io)?;
+        }
+        if let Message::Report(report) = &mut message
+            && !self.reports.expand(from, report, io)
+        {
+            return Ok(());
         }
         tree.hear_evidence(message.totals(self.identity.seat, &tree.shape), &evidence);
         ledgers.note_contests(tree);

@@ -4,6 +4,7 @@ use super::{
     Counts, Edge, Io, Links, Millis, Output, State,
     clients::Freshness,
     outage::Progress,
+    tree::Step,
     tuning::{POLL_MS, SILENCE_MS},
 };
 use crate::Storage;
@@ -32,6 +33,7 @@ impl Edge {
         // Asked before the round merges what peers have reported, which the views do not show yet.
         let has_missed_writes = self.is_behind();
         self.begin_round(turn);
+        self.follow_wave(turn);
         self.recover(turn);
         self.advance_requests(turn);
         self.replicate(turn);
@@ -104,6 +106,18 @@ impl Edge {
         edits.safe.on_round();
         views.on_round();
         ledgers.merge_lone(|it| self.identity.writes_as(it), tree, io);
+    }
+
+    /// Does the same whenever a wave of reports reaches another level of the tree.
+    fn follow_wave(&mut self, turn: &mut Turn) {
+        let State { tree, views, .. } = &mut self.state;
+        let step = self.reports.advance_wave(tree, &self.neighbours, &self.tuning, turn.now);
+        if step.is_some() {
+            tree.settle(turn.disk);
+        }
+        if step == Some(Step::Show) {
+            views.refresh();
+        }
     }
 
     /// Ends catching up once every awaited edge has answered, and keeps the quorum that says who is awaited.
@@ -179,7 +193,7 @@ impl Edge {
         changed
     }
 
-    /// Reports its totals once a round, and notes how old those of others are.
+    /// Reports its totals once a round or a wave, and notes how old those of others are.
     fn gossip(&mut self, turn: &mut Turn) {
         let Turn { now, is_new_round, .. } = *turn;
         let io = &mut turn.io(&mut self.links, &mut self.counts);
@@ -188,10 +202,9 @@ impl Edge {
         self.lag.poll(edits.seen(), io.links, now);
         self.reports.ages.set_late_since(self.lag.late_since(now));
         if is_new_round {
-            self.reports.ages.on_round(&self.neighbours, now);
             ledgers.send_summaries(&self.neighbours, tree, io);
-            self.reports.on_round(tree, io);
         }
+        self.reports.send_due(is_new_round, &self.neighbours, tree, io);
     }
 
     /// Answers the requests that are ready, or out of time.
@@ -252,6 +265,7 @@ impl Edge {
             self.clients.has_ready().then_some(now),
             must_poll.then_some(now + POLL_MS),
             views.next_timer(ledgers),
+            self.reports.next_timer(),
         ];
         timers.into_iter().flatten().fold(self.hello_at, Millis::min)
     }

@@ -30,6 +30,7 @@ mod slow;
 mod staleness;
 mod tables;
 mod tokens;
+mod waves;
 mod whole;
 
 use anyhow::{Context, Result, bail};

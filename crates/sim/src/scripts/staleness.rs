@@ -17,7 +17,7 @@ fn tall() -> Result<World> {
 }
 
 impl World {
-    fn calls_lists_current(&mut self, edge: EdgeId) -> Result<bool> {
+    pub(super) fn calls_lists_current(&mut self, edge: EdgeId) -> Result<bool> {
         let (version, uploads, downloads, check, takes_packs, relay) = Default::default();
         let request = SyncRequest {
             sdk: Default::default(),
@@ -40,7 +40,7 @@ impl World {
 
     /// Counts a new key at each of the `writers` in turn, for twenty seconds. Says how often one of
     /// the `readers` lacked an old one, and said so.
-    fn watch_lists(&mut self, writers: &[EdgeId], readers: &[EdgeId]) -> Result<usize> {
+    pub(super) fn watch_lists(&mut self, writers: &[EdgeId], readers: &[EdgeId]) -> Result<usize> {
         let (tally, began) = (relation("impressions"), self.now);
         let (mut written, mut admissions) = (Vec::new(), 0);
         for (key, &writer) in (100_i64..).zip(writers.iter().cycle()) {

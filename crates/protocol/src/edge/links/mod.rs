@@ -198,7 +198,6 @@ impl Links {
     /// Whether `edge` announced `feature` in its last message. One that has not been heard has none.
     ///
     /// It may be rolled back before the next message reaches it, and then ignores what it does not know.
-    #[allow(dead_code, reason = "no feature has been added to this protocol yet")]
     pub fn has_feature(&self, edge: EdgeId, feature: Feature) -> bool {
         self.peers.get(&edge).is_some_and(|peer| peer.features.has(feature))
     }

@@ -1,6 +1,6 @@
 //! How old an edge's totals may be.
 //!
-//! Each report says how old the oldest part of its node's totals is, and comes every round even if it
+//! Each report says how old the oldest part of its node's totals is, and comes every round or wave, even if it
 //! is empty. So a starved edge or a broken link anywhere on the way shows at every edge beyond it.
 //! The time is given on the watcher's clock, counted on from its last hello, so delays on the way
 //! make totals seem older, and never newer.
@@ -39,12 +39,18 @@ impl Ages {
     }
 
     pub fn on_round(&mut self, neighbours: &Neighbours, now: Millis) {
+        self.on_merged(neighbours, now);
+        self.round_at = now;
+    }
+
+    /// The reports that have come are merged, but perhaps not this edge's own latest counts.
+    pub fn on_merged(&mut self, neighbours: &Neighbours, now: Millis) {
         let as_of = neighbours.siblings.iter().map(|sibling| {
             let known =
                 self.reported.get(&sibling.node).filter(|_| !neighbours.has_given_up(sibling));
             (sibling.node, known.copied().unwrap_or(now))
         });
-        (self.as_of, self.round_at) = (as_of.collect(), now);
+        self.as_of = as_of.collect();
         self.reported.clone_from(&self.as_of);
     }
 

@@ -66,6 +66,11 @@ impl Entries {
         Self(self.0.iter().map(raised).collect())
     }
 
+    /// How many numbers it has, or a few more.
+    pub(super) fn capacity(&self) -> usize {
+        self.0.iter().map(|(_, numbers)| numbers.capacity()).sum()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -17,10 +17,14 @@ mod floor;
 mod numbers;
 mod overlay;
 mod reports;
+mod rice;
+mod rises;
 mod saving;
 mod shape;
+mod streams;
 mod totals;
 mod vector;
+mod waves;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -41,6 +45,7 @@ pub(super) use totals::Buckets;
 use totals::Totals;
 use vector::Counts;
 pub(super) use vector::{SlotSet, Vector};
+pub(super) use waves::Step;
 
 use super::Tuning;
 use crate::{Cell, EdgeId, Layout, LedgerId, OpenError, Storage, cell::mix};

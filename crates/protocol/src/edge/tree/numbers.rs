@@ -81,7 +81,7 @@ fn length(number: u64) -> usize {
 
 /// Beyond the end there are zeros.
 #[inline]
-fn word_at(bytes: &[u8], at: usize) -> u128 {
+pub(super) fn word_at(bytes: &[u8], at: usize) -> u128 {
     let rest = bytes.get(at..).unwrap_or_default();
     match rest.first_chunk() {
         Some(&word) => u128::from_le_bytes(word),

@@ -4,15 +4,25 @@
 //! in an interval of its own ticks, as absolute values. Every report is merged. The watcher's
 //! hellos acknowledge the intervals that follow on without a gap, and the rest are sent again.
 //! Once totals stop changing, digests on every link find whatever all that has missed.
+//!
+//! Reports go once a round. Those of a busy edge go in [waves](super::waves), as [streams](super::streams).
 
 use std::collections::BTreeMap;
 
-use super::{Buckets, Entries, Node, Tree, ages::Ages};
+use driftwood_wire::edge::Feature;
+
+use super::{
+    Buckets, Entries, Node, Tree,
+    ages::Ages,
+    rises::{Frame, Model},
+    streams::{Position, Stream},
+    waves::{Step, Waves},
+};
 use crate::{
-    EdgeId, Millis,
+    EdgeId, Millis, Tuning,
     edge::{
         Io,
-        links::Session,
+        links::{Neighbours, Session},
         message::{Hello, Message, Topic},
         tuning::{ROUND_MS, SILENCE_MS},
     },
@@ -34,6 +44,8 @@ pub(in crate::edge) struct Watch {
     pub(super) has: Has,
     /// On the watcher's clock.
     pub(super) sent_at: Millis,
+    /// The latest that the watcher has joined.
+    pub(super) wave: u64,
 }
 
 #[derive(Debug)]
@@ -53,7 +65,11 @@ pub(in crate::edge) struct Report {
     pub(super) up_to: u32,
     /// On the watcher's clock: the totals are [no older](super::ages) than this.
     pub(super) as_of: Millis,
+    /// The wave whose reports these totals all include, or 0.
+    pub(super) wave: u64,
     pub entries: Entries,
+    /// If there is one, it travels in place of the entries, and [`Reports::expand`] restores them.
+    pub(super) frame: Option<Frame>,
 }
 
 #[derive(Default)]
@@ -61,6 +77,12 @@ pub(in crate::edge) struct Reports {
     /// For each sibling node, how far its latest reporter has come.
     watching: BTreeMap<Node, (Session, u32)>,
     watchers: BTreeMap<(EdgeId, Node), Watcher>,
+    /// The two ends of streams: for the nodes that it watches, and for those that it reports.
+    models: BTreeMap<Node, Model>,
+    streams: BTreeMap<Node, Stream>,
+    waves: Waves,
+    /// What a wave has asked of this turn.
+    step: Option<Step>,
     changes: u64,
     quiet_at: Millis,
     /// How many it has begun in this round.
@@ -70,7 +92,9 @@ pub(in crate::edge) struct Reports {
 
 struct Watcher {
     session: Session,
-    sent: u32,
+    sent: Position,
+    /// That of the last report which it was sent, and is not known to have lost.
+    wave: u64,
     /// A tick that was sent, and when its acknowledgement will be overdue.
     awaited: (u32, Millis),
     heard_at: Millis,
@@ -91,7 +115,7 @@ impl Reports {
             0 => Has::Totals(tree.digests_to_ask(node)),
             tick => Has::UpTo(tick),
         };
-        Watch { node, session, has, sent_at: now }
+        Watch { node, session, has, sent_at: now, wave: self.waves.number() }
     }
 
     /// A digest of what `peer` holds too, once the totals have stopped changing.
@@ -121,12 +145,14 @@ impl Reports {
     }
 
     fn on_watch(&mut self, from: EdgeId, watch: &Watch, tree: &mut Tree, io: &mut Io) {
-        let &Watch { node, session, ref has, sent_at: hello_sent_at } = watch;
+        let &Watch { node, session, ref has, sent_at: hello_sent_at, wave } = watch;
+        self.waves.hear_of(wave);
         let Some(&place) = tree.places.get(&node) else { return };
         let known = self.watchers.remove(&(from, node)).filter(|known| known.session == session);
         let acknowledged = if let Has::UpTo(tick) = *has { tick } else { 0 };
         let stalled = known.as_ref().filter(|known| known.acknowledged >= acknowledged);
         let owed_rounds = stalled.map_or(0, |known| known.owed_rounds);
+        let mut wave = known.as_ref().map_or(0, |known| known.wave);
         let (sent, awaited) = match (has, known) {
             (Has::Totals(_), _) if io.links.is_sending(from, Topic::Report(node)) => return,
             // The whole answer is probably on its way still.
@@ -140,25 +166,68 @@ impl Reports {
                 tree.tick += 1;
                 let as_of =
                     hello_sent_at.saturating_sub(self.ages.age_ms(node, &tree.shape, io.now));
-                let report = Report { node, session, after: 0, up_to, as_of, entries };
+                wave = self.waves.completed(node.level());
+                let report =
+                    Report { node, session, after: 0, up_to, as_of, wave, entries, frame: None };
                 io.links.send_totals(from, Message::Report(report));
-                (up_to, None)
+                (Position::plain(up_to), None)
             }
             (&Has::UpTo(tick), Some(Watcher { sent, awaited, .. })) => match awaited {
-                (awaited, _) if awaited <= tick => (sent.max(tick), None),
+                (awaited, _) if awaited <= tick && sent.tick < tick => {
+                    (Position::plain(tick), None)
+                }
+                (awaited, _) if awaited <= tick => (sent, None),
                 (_, overdue_at) if io.now < overdue_at => (sent, Some(awaited)),
                 _ => {
                     io.note("totals_resent");
-                    (tick, None)
+                    wave = 0;
+                    (Position::plain(tick), None)
                 }
             },
-            (&Has::UpTo(tick), None) => (tick, None),
+            (&Has::UpTo(tick), None) => (Position::plain(tick), None),
         };
-        let awaited = awaited.unwrap_or((sent, io.now + OVERDUE_MS + io.links.patience_ms()));
+        let awaited = awaited.unwrap_or((sent.tick, io.now + OVERDUE_MS + io.links.patience_ms()));
         let heard_at = io.now;
-        let watcher =
-            Watcher { session, sent, awaited, heard_at, acknowledged, owed_rounds, hello_sent_at };
+        let watcher = Watcher {
+            session,
+            sent,
+            wave,
+            awaited,
+            heard_at,
+            acknowledged,
+            owed_rounds,
+            hello_sent_at,
+        };
         self.watchers.insert((from, node), watcher);
+    }
+
+    /// Restores the entries of a report that came as a frame. If it cannot, the report counts as lost.
+    pub fn expand(&mut self, from: EdgeId, report: &mut Report, io: &mut Io) -> bool {
+        let is_news = self.watching.get(&report.node).is_some_and(|&(session, up_to)| {
+            [report.session, io.links.session(from)] == [session; 2] && up_to < report.up_to
+        });
+        if is_news && report.frame.as_ref().is_none_or(Frame::is_first) {
+            self.models.remove(&report.node);
+        }
+        let Some(frame) = &report.frame else { return true };
+        if !is_news {
+            return false;
+        }
+        let model = self.models.entry(report.node).or_default();
+        if !model.is_followed_by(frame) {
+            io.note("frames_out_of_turn");
+            return false;
+        }
+        let Some(entries) = model.decode(frame) else {
+            io.note("messages_malformed");
+            self.models.remove(&report.node);
+            return false;
+        };
+        if frame.has_rises() {
+            io.note("rises_received");
+        }
+        report.entries = entries;
+        true
     }
 
     pub fn on_report(
@@ -179,6 +248,7 @@ impl Reports {
         {
             *up_to = report.up_to.max(*up_to);
             self.ages.on_report(report.node, report.as_of, io.now);
+            self.waves.on_report(report.node, report.wave, report.entries.capacity());
         }
     }
 
@@ -188,38 +258,119 @@ impl Reports {
         }
     }
 
-    /// Tells each watcher what has changed, if only that nothing has. Those that are equally far share one encoding.
-    pub fn on_round(&mut self, tree: &mut Tree, io: &mut Io) {
+    /// Must begin each turn. Says what a wave asks of it.
+    pub fn advance_wave(
+        &mut self,
+        tree: &Tree,
+        neighbours: &Neighbours,
+        tuning: &Tuning,
+        now: Millis,
+    ) -> Option<Step> {
+        let reachable = neighbours.siblings.iter().filter_map(|it| it.contact.and(Some(it.node)));
+        self.step = self.waves.advance(tree.shape.root(), reachable, tuning, now);
+        self.step
+    }
+
+    pub fn next_timer(&self) -> Option<Millis> {
+        self.waves.next_timer()
+    }
+
+    /// Sends the reports that a new round or a wave has made due.
+    pub fn send_due(
+        &mut self,
+        is_new_round: bool,
+        neighbours: &Neighbours,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        match (is_new_round, self.step) {
+            (false, None) => return,
+            (false, Some(Step::Climb)) => self.ages.on_merged(neighbours, io.now),
+            (true, _) | (_, Some(Step::Show)) => self.ages.on_round(neighbours, io.now),
+        }
+        if is_new_round {
+            self.on_round(io);
+        }
+        let mut due = BTreeMap::<Node, Vec<EdgeId>>::new();
+        for (&(edge, node), watcher) in &self.watchers {
+            // A mate that stands in for a subtree passes on what it hears, whenever that is.
+            let is_own = tree.places.get(&node).is_some_and(|&place| tree.nodes[place].is_own);
+            let is_held = is_own && self.waves.holds_back(node.level(), watcher.wave);
+            let is_due = is_new_round && !is_held || self.waves.is_due(node.level());
+            let rests = watcher.owed_rounds > WINDOW && !watcher.owed_rounds.is_multiple_of(WINDOW);
+            if is_due && !rests && !io.links.is_sending(edge, Topic::Report(node)) {
+                due.entry(node).or_default().push(edge);
+            }
+        }
+        due.into_iter().for_each(|(node, edges)| self.report(node, &edges, tree, io));
+        tree.tick += 1;
+    }
+
+    fn on_round(&mut self, io: &Io) {
         let patience_ms = io.links.patience_ms();
         self.watchers.retain(|_, watcher| io.now < watcher.heard_at + SILENCE_MS + patience_ms);
         self.comparisons = 0;
-        let mut changes = BTreeMap::new();
+        if !self.waves.is_busy() {
+            self.streams.clear();
+        }
         for (&(edge, node), watcher) in &mut self.watchers {
             watcher.owed_rounds += u32::from(watcher.owed_rounds > 0);
-            let rests = watcher.owed_rounds > WINDOW && !watcher.owed_rounds.is_multiple_of(WINDOW);
-            let is_sending = io.links.is_sending(edge, Topic::Report(node));
-            if is_sending {
+            if io.links.is_sending(edge, Topic::Report(node)) {
                 // No acknowledgement is due before the report has arrived.
                 watcher.awaited.1 = io.now + ROUND_MS + OVERDUE_MS + patience_ms;
             }
-            if rests || is_sending {
-                continue;
-            }
-            let changed = changes.entry((node, watcher.sent)).or_insert_with(|| {
+        }
+    }
+
+    /// Those of `edges` that are to be sent the next frame of `node`.
+    fn followers(&mut self, node: Node, edges: &[EdgeId], io: &Io) -> Vec<EdgeId> {
+        if !self.waves.is_busy() {
+            return Vec::new();
+        }
+        let readers = self.watchers.iter().filter_map(|(&(edge, watched), watcher)| {
+            let can_read = watched == node && io.links.has_feature(edge, Feature::RisesV1);
+            can_read.then_some((edge, watcher.sent))
+        });
+        let due = readers.clone().filter(|(edge, _)| edges.contains(edge));
+        let stream = self.streams.entry(node).or_default();
+        stream.prepare(
+            &Vec::from_iter(due.clone().map(|it| it.1)),
+            &Vec::from_iter(readers.map(|it| it.1)),
+        );
+        due.filter_map(|(edge, sent)| stream.is_followed_at(sent).then_some(edge)).collect()
+    }
+
+    /// Tells each of `edges` what has changed, if only that nothing has. Those that are equally far share one encoding.
+    fn report(&mut self, node: Node, edges: &[EdgeId], tree: &mut Tree, io: &mut Io) {
+        let followers = self.followers(node, edges, io);
+        let (mut changes, mut coded) = (BTreeMap::new(), None);
+        let (wave, age_ms) =
+            (self.waves.completed(node.level()), self.ages.age_ms(node, &tree.shape, io.now));
+        for &edge in edges {
+            let watcher = self.watchers.get_mut(&(edge, node)).expect("it is due");
+            let (after, mut frame) = (watcher.sent.tick, None);
+            let changed = changes.entry(after).or_insert_with(|| {
                 let totals = &mut tree.nodes[*tree.places.get(&node)?];
-                totals.changed_since(watcher.sent, tree.tick, &mut tree.cells)
+                totals.changed_since(after, tree.tick, &mut tree.cells)
             });
-            let after = watcher.sent;
-            if changed.is_some() {
-                (watcher.sent, watcher.owed_rounds) = (tree.tick, watcher.owed_rounds.max(1));
+            if let Some(changed) = changed {
+                watcher.sent = Position::plain(tree.tick);
+                watcher.owed_rounds = watcher.owed_rounds.max(1);
+                if let Some(stream) =
+                    self.streams.get_mut(&node).filter(|_| followers.contains(&edge))
+                {
+                    let (next, sent) =
+                        coded.get_or_insert_with(|| stream.encode(changed, tree.tick));
+                    (frame, watcher.sent) = (Some(next.clone()), *sent);
+                }
             }
+            watcher.wave = wave;
             let (session, entries) = (watcher.session, changed.clone().unwrap_or_default());
             let their_now = watcher.hello_sent_at.saturating_add(io.now - watcher.heard_at);
-            let as_of = their_now.saturating_sub(self.ages.age_ms(node, &tree.shape, io.now));
-            let report = Report { node, session, after, up_to: watcher.sent, as_of, entries };
+            let (up_to, as_of) = (watcher.sent.tick, their_now.saturating_sub(age_ms));
+            let report = Report { node, session, after, up_to, as_of, wave, entries, frame };
             io.links.send_totals(edge, Message::Report(report));
         }
-        tree.tick += 1;
     }
 }
 
@@ -232,6 +383,8 @@ impl Report {
             after: 0,
             up_to: 0,
             as_of: 0,
+            wave: 0,
+            frame: None,
             entries: Entries::default(),
         }
     }

@@ -5,15 +5,36 @@ use driftwood_wire::edge::{self as proto, watch};
 use super::{Buckets, Entries, Evidence, Node, Report, Scope, Watch, reports::Has};
 use crate::{
     WireError,
-    wire::{Wire, fields},
+    wire::{
+        Wire, fields,
+        fields::{maybe_opaque, opaque},
+    },
 };
 
-fields!(Report => proto::Report { node, session, after, up_to, as_of, entries: opaque });
 fields!(Evidence => proto::SubtreeEvidence { subtree, node, totals: opaque, evidence: opaque, is_lost });
-fields!(Watch => proto::Watch { node, session, sent_at, has });
+fields!(Watch => proto::Watch { node, session, sent_at, has, wave });
 fields!((Node, Entries) => proto::NodeTotals { node, totals: opaque });
 fields!((Node, Buckets) => proto::NodeDigests { node, digests: needed });
 fields!((Scope, Entries) => proto::ScopeTotals { node, totals: opaque });
+
+impl Wire for Report {
+    type Proto = proto::Report;
+
+    fn to_wire(&self) -> Self::Proto {
+        let &Self { node, session, after, up_to, as_of, wave, ref entries, ref frame } = self;
+        let entries = if frame.is_some() { &Entries::default() } else { entries };
+        let (entries, frame) = (opaque::write(entries), maybe_opaque::write(frame));
+        let (node, session) = (node.to_wire(), session.to_wire());
+        proto::Report { node, session, after, up_to, as_of, wave, entries, frame }
+    }
+
+    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
+        let proto::Report { node, session, after, up_to, as_of, wave, entries, frame } = proto;
+        let (entries, frame) = (opaque::read(entries)?, maybe_opaque::read(frame)?);
+        let (node, session) = (Wire::from_wire(node)?, Wire::from_wire(session)?);
+        Ok(Self { node, session, after, up_to, as_of, wave, entries, frame })
+    }
+}
 
 impl Wire for Node {
     type Proto = u32;

@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// What this release announces in every message.
-const FEATURES: &[Feature] = &[];
+const FEATURES: &[Feature] = &[Feature::RisesV1];
 
 pub(super) struct Decoded {
     pub envelope: Envelope,
