@@ -39,6 +39,10 @@ impl Load {
     pub const EDITS: Self = Self { edits_per_s: 2, ..Self::IDLE };
     pub const PEAK: Self = Self { syncs_per_s: 5500, ..Self::EDITS };
     pub const STORM: Self = Self { syncs_per_s: 6700, is_storm: true, ..Self::EDITS };
+
+    pub fn times(self, scale: f64) -> Self {
+        Self { syncs_per_s: (self.syncs_per_s as f64 * scale) as u64, ..self }
+    }
 }
 
 pub struct Clients {
@@ -67,14 +71,9 @@ impl Clients {
         let impressions = find("impressions")?;
         let campaign_shares = shares(campaigns, 1.0, &mut rng);
         let edge_shares = shares(cluster.layout.edge_count().into(), EDGE_SKEW, &mut rng);
-        let by_share = WeightedAliasIndex::new(campaign_shares.clone())?;
-        let mut pool = |count, size| {
-            let mut draw = || (by_share.sample(&mut rng), 1);
-            Vec::from_iter((0..count).map(|_| pack(impressions, (0..size).map(|_| draw()))))
-        };
-        Ok(Self {
-            small_batches: pool(200_000, Self::SMALL),
-            large_batches: pool(2000, Self::LARGE),
+        let mut clients = Self {
+            small_batches: Vec::new(),
+            large_batches: Vec::new(),
             by_edge_share: WeightedAliasIndex::new(edge_shares.clone())?,
             campaigns: find("campaigns")?,
             impressions,
@@ -84,7 +83,42 @@ impl Clients {
             impression_count: 0,
             row_count: 0,
             probe_count: 0,
-        })
+        };
+        clients.fill_pools().map(|()| clients)
+    }
+
+    fn fill_pools(&mut self) -> anyhow::Result<()> {
+        let by_share = WeightedAliasIndex::new(self.campaign_shares.clone())?;
+        let mut pool = |count, size| {
+            let mut draw = || (by_share.sample(&mut self.rng), 1);
+            Vec::from_iter((0..count).map(|_| pack(self.impressions, (0..size).map(|_| draw()))))
+        };
+        self.small_batches = pool(200_000, Self::SMALL);
+        self.large_batches = pool(2000, Self::LARGE);
+        Ok(())
+    }
+
+    /// Gives every campaign another's popularity, so that no rate is what it was.
+    pub fn shift(&mut self) -> anyhow::Result<()> {
+        self.campaign_shares.shuffle(&mut self.rng);
+        self.fill_pools()
+    }
+
+    fn busiest_campaign(&self) -> usize {
+        let shares = self.campaign_shares.iter().enumerate();
+        shares.max_by(|a, b| a.1.total_cmp(b.1)).map_or(0, |(campaign, _)| campaign)
+    }
+
+    /// Adds one impression of the busiest campaign. Gives the way to read that campaign's count.
+    pub fn add_one(
+        &mut self,
+        at: EdgeId,
+        cluster: &mut Cluster,
+    ) -> impl Fn(&Replica) -> u64 + use<> {
+        let (tally, campaign) = (self.impressions, self.busiest_campaign());
+        self.impression_count += 1;
+        self.upload("phone", pack(tally, [(campaign, 1)]), at, at, cluster);
+        move |replica| replica.level(tally, &key(campaign)).up
     }
 
     pub fn write_history(&mut self, rows: usize, cluster: &mut Cluster) {
@@ -128,7 +162,7 @@ impl Clients {
             let step = self.edge_shares.len().div_ceil(EDITING_EDGES);
             let edge = EdgeId(self.draw_edge().0 / step as u16 * step as u16);
             if cluster.is_up(edge) {
-                probes.follow(Probe::Edit(self.campaigns, key(self.row_count)), now);
+                probes.follow(Probe::Edit(self.campaigns, key(self.row_count)), edge, now);
                 self.insert(1, edge, cluster);
             }
         }
@@ -136,7 +170,7 @@ impl Clients {
             let (edge, campaign) =
                 (self.draw_edge(), self.campaign_shares.len() + self.probe_count);
             if cluster.is_up(edge) {
-                probes.follow(Probe::Total(self.impressions, key(campaign)), now);
+                probes.follow(Probe::Total(self.impressions, key(campaign)), edge, now);
                 self.probe_count += 1;
                 self.impression_count += 1;
                 self.upload("phone", pack(self.impressions, [(campaign, 1)]), edge, edge, cluster);

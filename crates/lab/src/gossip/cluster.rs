@@ -114,8 +114,18 @@ impl Cluster {
         self.seats.iter().all(|seat| seat.edge.as_ref().is_some_and(passes))
     }
 
+    /// What each running edge on the side of `edge` shows.
+    pub fn beside(&self, edge: EdgeId) -> impl Iterator<Item = &Replica> {
+        let side = self.seats[usize::from(edge.0)].side;
+        let seats = self.seats.iter().filter(move |it| it.side == side && it.starts_at <= self.now);
+        seats.filter_map(|seat| seat.edge.as_ref().map(Edge::replica))
+    }
+
+    /// Those of the edges that are up.
     pub fn take_meters(&mut self) -> Vec<Meter> {
-        self.seats.iter_mut().map(|seat| std::mem::take(&mut seat.disk.meter)).collect()
+        let take =
+            |seat: &mut Seat| seat.edge.as_ref().and(Some(std::mem::take(&mut seat.disk.meter)));
+        self.seats.iter_mut().filter_map(take).collect()
     }
 
     pub fn step(&mut self) -> anyhow::Result<()> {

@@ -16,12 +16,16 @@ use serde::Serialize;
 
 use self::{
     clients::{Clients, Load},
-    cluster::{Cluster, Meter},
+    cluster::{Cluster, Meter, STEP_MS},
     probes::Probes,
 };
 
 /// Long enough for a phase's first totals to have reached every edge.
 const WARM_UP_MS: Millis = 4000;
+/// Long enough for the streams of a storm to have learnt its rates.
+const STORM_WARM_UP_MS: Millis = 8000;
+/// Long enough for each side of a split to have found its contacts, and to have come to rest.
+const SETTLE_MS: Millis = 15_000;
 /// The promise.
 const AGREE_MAX_MS: Millis = 60_000;
 
@@ -48,6 +52,18 @@ pub struct Options {
     #[arg(long, value_name = "S", default_value_t = 8)]
     seconds: u64,
 
+    /// Multiplies the rates of syncs. `workloads/forty-million.toml` has 10.
+    #[arg(long, value_name = "F", default_value_t = 1.0)]
+    scale: f64,
+
+    /// Has edges report plain totals in every round however busy they are, as a small cluster's do.
+    #[arg(long)]
+    no_waves: bool,
+
+    /// Ends after the steady phases, without a shift of the traffic, a crash or a split.
+    #[arg(long)]
+    steady: bool,
+
     /// Seeds every draw.
     #[arg(long, value_name = "S", default_value_t = 1)]
     seed: u64,
@@ -62,6 +78,8 @@ struct Report {
     phases: BTreeMap<&'static str, Phase>,
     /// From each healing until every edge has every edit and the exact totals.
     agree_s: BTreeMap<&'static str, f64>,
+    /// The share of one side's edges that showed one more impression, after a split in the storm.
+    counting_share: Option<f64>,
 }
 
 /// Rates are for one edge and one second, averaged over the edges.
@@ -73,8 +91,11 @@ struct Phase {
     disk_bytes: f64,
     commits: f64,
     core_cpu_ms: f64,
+    total_lag_median_ms: Option<Millis>,
     total_lag_max_ms: Option<Millis>,
     edit_lag_max_ms: Option<Millis>,
+    /// The probes that some edge on their side lacked 15 s after the phase. The lags leave them out.
+    overdue: usize,
 }
 
 struct Run {
@@ -85,7 +106,10 @@ struct Run {
 
 /// Plays each phase and prints the report. Fails unless the edges end up exact.
 pub fn run(options: &Options) -> anyhow::Result<()> {
-    let tuning = Tuning { fan_out: options.fan_out, ..Tuning::default() };
+    let mut tuning = Tuning { fan_out: options.fan_out, ..Tuning::default() };
+    if options.no_waves {
+        tuning.busy_totals = usize::MAX;
+    }
     let cluster = Cluster::start(options.edges, tuning, options.seed)?;
     let clients = Clients::new(&cluster, options.campaigns, options.seed)?;
     let mut run = Run { cluster, clients, probes: Probes::default() };
@@ -94,13 +118,21 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     run.agree()?;
     run.clients.write_history(options.rows, &mut run.cluster);
     run.agree()?;
-    for (name, load) in
-        [("idle", Load::IDLE), ("edits", Load::EDITS), ("peak", Load::PEAK), ("storm", Load::STORM)]
-    {
+    let [peak, storm] = [Load::PEAK, Load::STORM].map(|it| it.times(options.scale));
+    for (name, load) in [("idle", Load::IDLE), ("edits", Load::EDITS), ("peak", peak)] {
+        run.play(load, WARM_UP_MS)?;
         report.phases.insert(name, run.measure(load, phase_ms)?);
+        run.agree()?;
     }
-    for (name, sides) in [("split_in_two", 2), ("split_in_ten", 10)] {
-        report.agree_s.insert(name, run.split(sides, phase_ms)? as f64 / 1000.0);
+    run.play(storm, STORM_WARM_UP_MS)?;
+    report.phases.insert("storm", run.measure(storm, phase_ms)?);
+    if options.steady {
+        run.agree()?;
+    } else {
+        run.disturb(storm, phase_ms, &mut report)?;
+        for (name, sides) in [("split_in_two", 2), ("split_in_ten", 10)] {
+            report.agree_s.insert(name, run.split(sides, peak, phase_ms)? as f64 / 1000.0);
+        }
     }
 
     println!("{} edges, fan-out {}\n\n{report}", options.edges, options.fan_out);
@@ -122,14 +154,18 @@ impl Run {
     }
 
     fn measure(&mut self, load: Load, length_ms: Millis) -> anyhow::Result<Phase> {
-        self.play(load, WARM_UP_MS)?;
         self.cluster.take_meters();
+        self.probes = Probes::default();
         self.play(load, length_ms)?;
         let meters = self.cluster.take_meters();
-        self.agree()?;
+        // The load goes on until the phase's own probes have arrived.
+        let (mut probes, end) = (std::mem::take(&mut self.probes), self.cluster.now + SETTLE_MS);
+        while !probes.is_empty() && self.cluster.now < end {
+            self.play(load, STEP_MS)?;
+            probes.poll(&self.cluster);
+        }
         let rate = |count: u64| 1000.0 * count as f64 / length_ms as f64;
         let mean = |of: fn(&Meter) -> u64| rate(meters.iter().map(of).sum()) / meters.len() as f64;
-        let Probes { total_lag_max_ms, edit_lag_max_ms, .. } = std::mem::take(&mut self.probes);
         Ok(Phase {
             gossip_bytes: mean(|meter| meter.gossip_bytes),
             gossip_bytes_max: rate(meters.iter().map(|m| m.gossip_bytes).max().unwrap_or(0)),
@@ -137,17 +173,53 @@ impl Run {
             disk_bytes: mean(|meter| meter.disk_bytes),
             commits: mean(|meter| meter.commits),
             core_cpu_ms: mean(|meter| meter.cpu_ns) / 1e6,
-            total_lag_max_ms,
-            edit_lag_max_ms,
+            total_lag_median_ms: probes.total_lag_ms(50),
+            total_lag_max_ms: probes.total_lag_ms(100),
+            edit_lag_max_ms: probes.edit_lag_max_ms,
+            overdue: probes.open_count(),
         })
     }
 
-    /// Splits the cluster under load, with a tenth of the edges down, and then mends it all at once.
-    fn split(&mut self, sides: u16, length_ms: Millis) -> anyhow::Result<Millis> {
-        self.cluster.split(sides);
-        self.play(Load::PEAK, length_ms / 2)?;
+    /// Goes on with the storm through a shift of the traffic, a crash of a tenth of the edges, and a split.
+    fn disturb(
+        &mut self,
+        storm: Load,
+        length_ms: Millis,
+        report: &mut Report,
+    ) -> anyhow::Result<()> {
+        self.clients.shift()?;
+        report.phases.insert("storm_shift", self.measure(storm, length_ms)?);
         self.cluster.kill(0.1);
-        self.play(Load::PEAK, length_ms / 2)?;
+        report.phases.insert("storm_crash", self.measure(storm, length_ms)?);
+        self.cluster.split(2);
+        report.phases.insert("storm_split", self.measure(storm, length_ms)?);
+        report.counting_share = self.count_on_one_side()?;
+        self.cluster.heal()?;
+        report.agree_s.insert("storm_split", self.agree()? as f64 / 1000.0);
+        Ok(())
+    }
+
+    /// Adds one impression, and gives the share of the edges beside it whose count rises by just that.
+    /// A sum that has outlived its far side's shares would hide it.
+    fn count_on_one_side(&mut self) -> anyhow::Result<Option<f64>> {
+        self.play(Load::IDLE, SETTLE_MS)?;
+        let Some(edge) = self.cluster.layout.edges().find(|&it| self.cluster.is_up(it)) else {
+            return Ok(None);
+        };
+        let read = self.clients.add_one(edge, &mut self.cluster);
+        let before = Vec::from_iter(self.cluster.beside(edge).map(&read));
+        self.play(Load::IDLE, SETTLE_MS / 2)?;
+        let counts = self.cluster.beside(edge).map(&read).zip(&before);
+        let counting = counts.filter(|&(after, before)| after == before + 1).count();
+        Ok(Some(counting as f64 / before.len() as f64))
+    }
+
+    /// Splits the cluster under load, with a tenth of the edges down, and then mends it all at once.
+    fn split(&mut self, sides: u16, load: Load, length_ms: Millis) -> anyhow::Result<Millis> {
+        self.cluster.split(sides);
+        self.play(load, length_ms / 2)?;
+        self.cluster.kill(0.1);
+        self.play(load, length_ms / 2)?;
         self.cluster.heal()?;
         self.agree()
     }
@@ -165,20 +237,35 @@ impl Run {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "for an edge, each second{:>76}", "latest, ms")?;
-        write!(f, "{:8}", "")?;
-        let titles =
-            ["gossip B", "(busiest)", "packets", "disk B", "commits", "core ms", "total", "edit"];
+        writeln!(f, "for an edge, each second{:>96}", "lag of totals and edits, ms")?;
+        write!(f, "{:12}", "")?;
+        let titles = [
+            "gossip B",
+            "(busiest)",
+            "packets",
+            "disk B",
+            "commits",
+            "core ms",
+            "median",
+            "latest",
+            "edit",
+            "overdue",
+        ];
         titles.iter().try_for_each(|title| write!(f, "{title:>12}"))?;
         for (name, phase) in &self.phases {
             let Phase { gossip_bytes, gossip_bytes_max, packets, disk_bytes, commits, .. } = phase;
-            write!(f, "\n{name:8}{gossip_bytes:12.0}{gossip_bytes_max:12.0}{packets:12.1}")?;
+            write!(f, "\n{name:12}{gossip_bytes:12.0}{gossip_bytes_max:12.0}{packets:12.1}")?;
             write!(f, "{disk_bytes:12.0}{commits:12.1}{:12.2}", phase.core_cpu_ms)?;
-            for lag_ms in [phase.total_lag_max_ms, phase.edit_lag_max_ms] {
+            for lag_ms in [phase.total_lag_median_ms, phase.total_lag_max_ms, phase.edit_lag_max_ms]
+            {
                 write!(f, "{:>12}", lag_ms.map_or("-".into(), |ms| ms.to_string()))?;
             }
+            write!(f, "{:12}", phase.overdue)?;
         }
         writeln!(f)?;
+        if let Some(share) = self.counting_share {
+            write!(f, "\nstorm_split: {:.1}% of one side went on counting", 100.0 * share)?;
+        }
         self.agree_s.iter().try_for_each(|(name, s)| write!(f, "\n{name}: exact after {s:.1} s"))
     }
 }
