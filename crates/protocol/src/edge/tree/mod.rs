@@ -23,6 +23,7 @@ mod saving;
 mod shape;
 mod streams;
 mod totals;
+mod trials;
 mod vector;
 mod waves;
 mod wire;
