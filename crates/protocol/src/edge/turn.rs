@@ -198,7 +198,6 @@ impl Edge {
         let Turn { now, is_new_round, .. } = *turn;
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let State { ledgers, tree, edits, .. } = &mut self.state;
-        self.reports.me = Some(self.identity.seat);
         self.reports.poll(tree, now);
         self.lag.poll(edits.seen(), io.links, now);
         self.reports.ages.set_late_since(self.lag.late_since(now));

@@ -73,9 +73,7 @@ impl Neighbours {
             let edges = shape.ledgers_under(node).flat_map(|ledger| layout.keepers(ledger));
             let mut edges = Vec::from_iter(edges.copied().collect::<BTreeSet<_>>());
             // Edges at the same place in two subtrees choose each other: even load, half the links.
-            let is_gatherer = std::env::var("DRIFTWOOD_GOSSIP").is_ok_and(|it| it == "root")
-                && u32::from(me.0).is_multiple_of(21 * 7_u32.pow(Node::level(node).into()));
-            let place = if is_gatherer { 0 } else { usize::from(me.0) % edges.len() };
+            let place = usize::from(me.0) % edges.len();
             edges.rotate_left(place);
             Sibling { node, edges, contact: None, probed: 0, silent_rounds: 0 }
         };

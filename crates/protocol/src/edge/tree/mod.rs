@@ -23,7 +23,6 @@ mod saving;
 mod shape;
 mod streams;
 mod totals;
-mod trials;
 mod vector;
 mod waves;
 mod wire;

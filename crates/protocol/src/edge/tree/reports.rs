@@ -16,7 +16,6 @@ use super::{
     ages::Ages,
     rises::{Frame, Model},
     streams::{Position, Stream},
-    trials,
     waves::{Step, Waves},
 };
 use crate::{
@@ -82,12 +81,6 @@ pub(in crate::edge) struct Reports {
     models: BTreeMap<Node, Model>,
     streams: BTreeMap<Node, Stream>,
     waves: Waves,
-    pub me: Option<EdgeId>,
-    root_until: Millis,
-    has_root: bool,
-    root_sum: u128,
-    rounds: u32,
-    slow: BTreeMap<(EdgeId, Node), bool>,
     /// What a wave has asked of this turn.
     step: Option<Step>,
     changes: u64,
@@ -122,9 +115,7 @@ impl Reports {
             0 => Has::Totals(tree.digests_to_ask(node)),
             tick => Has::UpTo(tick),
         };
-        let gathers = self.me.is_some_and(|me| trials::is_first(me, node.level() + 1));
-        let wave = self.waves.number() + u64::from(now < self.root_until && !gathers);
-        Watch { node, session, has, sent_at: now, wave }
+        Watch { node, session, has, sent_at: now, wave: self.waves.number() }
     }
 
     /// A digest of what `peer` holds too, once the totals have stopped changing.
@@ -156,7 +147,6 @@ impl Reports {
     fn on_watch(&mut self, from: EdgeId, watch: &Watch, tree: &mut Tree, io: &mut Io) {
         let &Watch { node, session, ref has, sent_at: hello_sent_at, wave } = watch;
         self.waves.hear_of(wave);
-        self.slow.insert((from, node), wave == 1 && trials::is("root"));
         let Some(&place) = tree.places.get(&node) else { return };
         let known = self.watchers.remove(&(from, node)).filter(|known| known.session == session);
         let acknowledged = if let Has::UpTo(tick) = *has { tick } else { 0 };
@@ -248,11 +238,6 @@ impl Reports {
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        if report.wave == u64::MAX {
-            tree.hear_outside(report.node, &report.entries);
-            (self.root_until, self.has_root) = (io.now + 2 * ROUND_MS, true);
-            return;
-        }
         match has_evidence {
             true => tree.hear(&[(report.node, report.entries.clone())], io.disk),
             false => tree.hear_later(report.node, report.entries.clone(), io.disk),
@@ -298,43 +283,6 @@ impl Reports {
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        if let Some(me) = self.me.filter(|_| trials::is("root")) {
-            self.rounds += u32::from(is_new_round);
-            if me.0 == 0 && is_new_round {
-                self.has_root =
-                    tree.sum() > std::mem::replace(&mut self.root_sum, tree.sum()) + 200_000;
-            }
-            if std::mem::take(&mut self.has_root) && trials::is_first(me, 0) {
-                let gathered = neighbours
-                    .siblings
-                    .iter()
-                    .filter(|it| trials::is_first(me, it.node.level() + 1));
-                let leaf = tree.own_leaf();
-                let mates = Vec::from_iter(
-                    neighbours
-                        .mates
-                        .iter()
-                        .map(|&mate| (leaf, mate))
-                        .filter(|it| tree.shape.holds(it.1, leaf)),
-                );
-                for (node, edge) in
-                    gathered.filter_map(|it| Some((it.node, *it.edges.iter().min()?))).chain(mates)
-                {
-                    let (session, entries) = (Session::default(), tree.outside(node));
-                    let report = Report {
-                        node,
-                        session,
-                        after: 0,
-                        up_to: 0,
-                        as_of: 0,
-                        wave: u64::MAX,
-                        entries,
-                        frame: None,
-                    };
-                    io.links.send_totals(edge, Message::Report(report));
-                }
-            }
-        }
         match (is_new_round, self.step) {
             (false, None) => return,
             (false, Some(Step::Climb)) => self.ages.on_merged(neighbours, io.now),
@@ -348,9 +296,7 @@ impl Reports {
             // A mate that stands in for a subtree passes on what it hears, whenever that is.
             let is_own = tree.places.get(&node).is_some_and(|&place| tree.nodes[place].is_own);
             let is_held = is_own && self.waves.holds_back(node.level(), watcher.wave);
-            let is_slow =
-                self.slow[&(edge, node)] && !(self.rounds + u32::from(edge.0)).is_multiple_of(19);
-            let is_due = is_new_round && !is_slow && !is_held || self.waves.is_due(node.level());
+            let is_due = is_new_round && !is_held || self.waves.is_due(node.level());
             let rests = watcher.owed_rounds > WINDOW && !watcher.owed_rounds.is_multiple_of(WINDOW);
             if is_due && !rests && !io.links.is_sending(edge, Topic::Report(node)) {
                 due.entry(node).or_default().push(edge);
@@ -378,7 +324,7 @@ impl Reports {
 
     /// Those of `edges` that are to be sent the next frame of `node`.
     fn followers(&mut self, node: Node, edges: &[EdgeId], io: &Io) -> Vec<EdgeId> {
-        if !self.waves.is_busy() || trials::is("waves") || trials::is("root") {
+        if !self.waves.is_busy() {
             return Vec::new();
         }
         let readers = self.watchers.iter().filter_map(|(&(edge, watched), watcher)| {

@@ -107,7 +107,7 @@ impl Waves {
     }
 
     fn begin_if_due(&mut self, root: Node, tuning: &Tuning, now: Millis) {
-        let is_called = self.heard_of > self.number && !super::trials::is("root");
+        let is_called = self.heard_of > self.number;
         if !is_called && now < self.counted_from + WAVE_MS {
             return;
         }
@@ -116,10 +116,7 @@ impl Waves {
         let is_busy = std::mem::take(&mut self.totals_heard) >= least && root.level() > 1;
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
         self.counted_from = now;
-        if (is_called || is_busy || was_busy)
-            && !super::trials::is("rises")
-            && !super::trials::is("root")
-        {
+        if is_called || is_busy || was_busy {
             self.number = self.number.saturating_add(1).max(self.heard_of);
             (self.began_at, self.levels) = (now, root.level() + 1);
             self.progress = Progress::default();
@@ -133,7 +130,7 @@ impl Waves {
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
-        self.deadline().or((self.is_busy && self.number > 0).then_some(self.began_at + WAVE_MS))
+        self.deadline().or(self.is_busy.then_some(self.began_at + WAVE_MS))
     }
 
     fn has_moved(&self) -> bool {
@@ -153,7 +150,7 @@ impl Waves {
 
     /// Whether a round leaves out a watcher of `level`, whose last report completed the wave `sent`.
     pub fn holds_back(&self, level: u8, sent: u64) -> bool {
-        self.number > 0 && self.is_busy && (sent == self.number || level >= self.progress.released)
+        self.is_busy && (sent == self.number || level >= self.progress.released)
     }
 }
 
