@@ -6,7 +6,7 @@ pub struct Tuning {
     /// Children of a node of the tree: more means fewer hops, but more links and more gossip.
     /// It must be the same on every edge.
     pub fan_out: u16,
-    /// An edge that is sent this many totals in two seconds reports its own in waves, as rises. With
+    /// An edge that sends and receives this many totals in two seconds reports in waves, as rises. With
     /// fewer, the packets and commits that waves add would cost more than they save.
     pub busy_totals: usize,
     /// Gossip longer than this goes piece by piece, so that it cannot clog a link. The slowest link
@@ -36,7 +36,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             fan_out: 7,
-            busy_totals: 150_000,
+            busy_totals: 300_000,
             piece_bytes: 32 << 10,
             page_bytes: 1 << 20,
             log_bytes: 2 << 20,

@@ -248,7 +248,8 @@ impl Reports {
         {
             *up_to = report.up_to.max(*up_to);
             self.ages.on_report(report.node, report.as_of, io.now);
-            self.waves.on_report(report.node, report.wave, report.entries.capacity());
+            self.waves.on_report(report.node, report.wave);
+            self.waves.count(report.entries.capacity());
         }
     }
 
@@ -366,6 +367,7 @@ impl Reports {
             }
             watcher.wave = wave;
             let (session, entries) = (watcher.session, changed.clone().unwrap_or_default());
+            self.waves.count(entries.capacity());
             let their_now = watcher.hello_sent_at.saturating_add(io.now - watcher.heard_at);
             let (up_to, as_of) = (watcher.sent.tick, their_now.saturating_sub(age_ms));
             let report = Report { node, session, after, up_to, as_of, wave, entries, frame };

@@ -19,7 +19,7 @@ use crate::{Millis, Tuning};
 
 /// With a round for each of three levels on top, a total is still under five seconds old.
 const WAVE_MS: Millis = 2000;
-/// A busy edge stays so until it is sent this many times fewer totals, since waves themselves save some.
+/// A busy edge stays so until it has this many times fewer totals, since waves themselves save some.
 const HYSTERESIS: usize = 3;
 
 #[derive(Default)]
@@ -30,8 +30,8 @@ pub(super) struct Waves {
     began_at: Millis,
     /// Whether it holds reports back until the next wave.
     is_busy: bool,
-    /// How many totals it has been sent since `counted_from`.
-    totals_heard: usize,
+    /// How many totals it has sent and received since `counted_from`.
+    totals: usize,
     counted_from: Millis,
     /// For each sibling, the latest wave whose report has come.
     arrived: BTreeMap<Node, u64>,
@@ -72,10 +72,14 @@ impl Waves {
         self.heard_of = self.heard_of.max(wave);
     }
 
-    /// A sibling's report has come, with so many `totals`, and leaves no gap.
-    pub fn on_report(&mut self, node: Node, wave: u64, totals: usize) {
+    /// A report with so many `totals` has come or gone. An edge in a small subtree sends far more than it gets.
+    pub fn count(&mut self, totals: usize) {
+        self.totals = self.totals.saturating_add(totals);
+    }
+
+    /// A sibling's report has come, and leaves no gap.
+    pub fn on_report(&mut self, node: Node, wave: u64) {
         self.hear_of(wave);
-        self.totals_heard = self.totals_heard.saturating_add(totals);
         let arrived = self.arrived.entry(node).or_default();
         *arrived = wave.max(*arrived);
     }
@@ -113,7 +117,7 @@ impl Waves {
         }
         let least = tuning.busy_totals.div_ceil(if self.is_busy { HYSTERESIS } else { 1 });
         // Where the ledgers are the root's own children, a wave would only make totals later.
-        let is_busy = std::mem::take(&mut self.totals_heard) >= least && root.level() > 1;
+        let is_busy = std::mem::take(&mut self.totals) >= least && root.level() > 1;
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
         self.counted_from = now;
         if is_called || is_busy || was_busy {
@@ -160,7 +164,6 @@ mod tests {
 
     const LEAF: Node = Node { level: 0, index: 1 };
     const BRANCH: Node = Node { level: 1, index: 1 };
-    const MANY: usize = 1 << 20;
 
     /// The levels that a turn reports, in a tree of three.
     fn turn(waves: &mut Waves, now: Millis) -> Vec<u8> {
@@ -171,7 +174,7 @@ mod tests {
 
     fn in_first_wave() -> Waves {
         let mut waves = Waves::default();
-        waves.on_report(LEAF, 0, MANY);
+        waves.count(1 << 20);
         assert_eq!(turn(&mut waves, 2000), [0]);
         waves
     }
@@ -180,9 +183,9 @@ mod tests {
     fn each_level_is_reported_as_soon_as_those_below_have_come() {
         let mut waves = in_first_wave();
         assert!(turn(&mut waves, 2010).is_empty());
-        waves.on_report(LEAF, 1, MANY);
+        waves.on_report(LEAF, 1);
         assert_eq!(turn(&mut waves, 2020), [1]);
-        waves.on_report(BRANCH, 1, MANY);
+        waves.on_report(BRANCH, 1);
         assert_eq!(turn(&mut waves, 2040), [2]);
         assert!(waves.holds_back(1, 1) && !waves.holds_back(1, 0));
         assert_eq!(waves.next_timer(), Some(4000));
@@ -195,7 +198,7 @@ mod tests {
         assert_eq!(waves.next_timer(), Some(2500));
         assert_eq!(turn(&mut waves, 2500), [1]);
         assert!(!waves.holds_back(1, waves.completed(1)));
-        waves.on_report(LEAF, 1, MANY);
+        waves.on_report(LEAF, 1);
         assert_eq!(turn(&mut waves, 2600), [1]);
         assert!(waves.holds_back(1, waves.completed(1)));
     }
