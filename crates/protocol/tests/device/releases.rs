@@ -1,12 +1,13 @@
-//! Edges beside those of a later release, whose messages have more in them.
+//! Edges beside those of a later release, whose messages have more in them, or of an earlier one.
 
 use bytes::Bytes;
-use driftwood_protocol::{PROTOCOL_VERSION, ReadToken};
+use driftwood_flow::TallyOp;
+use driftwood_protocol::{Caller, Durability, PROTOCOL_VERSION, ReadToken, Request, Tuning, Write};
 use driftwood_wire::edge::{Envelope, Offer, Offered, Piece, Topic, envelope::Message};
 use prost::Message as _;
 
 use crate::{
-    cluster::{Cluster, id},
+    cluster::{APP, Cluster, id},
     upgrades::only_above,
 };
 
@@ -43,6 +44,17 @@ fn as_a_later_release(message: Bytes) -> Vec<Bytes> {
     }
     messages.push(encode(&envelope, UNKNOWN_FIELD));
     messages
+}
+
+/// Announces no feature, and says nothing of waves.
+fn without_waves(message: Bytes) -> Vec<Bytes> {
+    let mut envelope = Envelope { features: 0, ..Envelope::decode(&message[1..]).unwrap() };
+    match &mut envelope.message {
+        Some(Message::Hello(hello)) => hello.watches.iter_mut().for_each(|it| it.wave = 0),
+        Some(Message::Report(report)) => report.wave = 0,
+        _ => {}
+    }
+    vec![encode(&envelope, &[])]
 }
 
 /// Has the charter's SQL files use a keyword that this release lacks.
@@ -125,4 +137,22 @@ fn a_read_token_may_end_in_a_value_that_this_release_does_not_know() {
     let token = cluster.edge_mut(0).read_token(None, id("impressions"), None);
     let longer = [&token.encode()[..], &[1, 42]].concat();
     assert_eq!(ReadToken::decode(&longer), Ok(token));
+}
+
+#[test]
+fn an_edge_from_before_waves_is_sent_plain_totals_and_holds_up_no_count() {
+    let tuning = Tuning { fan_out: 2, busy_totals: 0, ..Tuning::default() };
+    let mut cluster = Cluster::running(APP.clone(), 12, tuning);
+    cluster.rewriters.insert(3, without_waves);
+    cluster.run(1000);
+    for count in 1..=4 {
+        let add = vec![Write::Tally(id("impressions"), 1.into(), TallyOp::Add(1))];
+        let write = Request::Write(Caller::new("ops", "operator"), add, Durability::Safe);
+        cluster.try_ask(0, write).unwrap();
+        cluster.run(4000);
+        for seat in 0..12 {
+            assert_eq!(cluster.edge(seat).replica().level(id("impressions"), &1.into()).up, count);
+        }
+    }
+    assert_eq!([3, 4].map(|seat| cluster.times(seat, "rises_received") > 0), [false, true]);
 }
