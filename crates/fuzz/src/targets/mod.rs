@@ -8,6 +8,7 @@ mod flow;
 mod lattice;
 mod pgoutput;
 mod redo;
+mod rises;
 mod slices;
 mod sockets;
 mod values;
@@ -26,10 +27,11 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 28] = [
+pub static TARGETS: [Target; 29] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
+    Target { name: "rises", run: rises::stream, samples: rises::streams },
     Target { name: "read-token", run: edge::read_token, samples: edge::read_tokens },
     Target { name: "edge-disk", run: edge::disk, samples: edge::disks },
     Target { name: "drain-request", run: export::request, samples: export::requests },
