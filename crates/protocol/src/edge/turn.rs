@@ -111,7 +111,9 @@ impl Edge {
     /// Does the same whenever a wave of reports reaches another level of the tree.
     fn follow_wave(&mut self, turn: &mut Turn) {
         let State { tree, views, .. } = &mut self.state;
-        let step = self.reports.advance_wave(tree, &self.neighbours, &self.tuning, turn.now);
+        let is_late = self.links.patience_ms() > 0;
+        let step =
+            self.reports.advance_wave(tree, &self.neighbours, &self.tuning, is_late, turn.now);
         if step.is_some() {
             tree.settle(turn.disk);
         }

@@ -265,10 +265,16 @@ impl Reports {
         tree: &Tree,
         neighbours: &Neighbours,
         tuning: &Tuning,
+        is_running_late: bool,
         now: Millis,
     ) -> Option<Step> {
         let reachable = neighbours.siblings.iter().filter_map(|it| it.contact.and(Some(it.node)));
         self.step = self.waves.advance(tree.shape.root(), reachable, tuning, now);
+        // Late waves cost more than rounds, and slowness must set off no more work.
+        if is_running_late {
+            self.waves.sit_out();
+            self.step = None;
+        }
         self.step
     }
 

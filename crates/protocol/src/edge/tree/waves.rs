@@ -110,6 +110,11 @@ impl Waves {
         self.has_moved().then_some(if is_at_an_end { Step::Show } else { Step::Climb })
     }
 
+    /// Skips what [`Self::advance`] has asked of this turn, and leaves all reports to the rounds.
+    pub fn sit_out(&mut self) {
+        (self.earlier, self.is_busy) = (self.progress, false);
+    }
+
     fn begin_if_due(&mut self, root: Node, tuning: &Tuning, now: Millis) {
         let is_called = self.heard_of > self.number;
         if !is_called && now < self.counted_from + WAVE_MS {
@@ -201,6 +206,13 @@ mod tests {
         waves.on_report(LEAF, 1);
         assert_eq!(turn(&mut waves, 2600), [1]);
         assert!(waves.holds_back(1, waves.completed(1)));
+    }
+
+    #[test]
+    fn an_edge_that_sits_a_wave_out_sends_nothing_extra_and_holds_nothing_back() {
+        let mut waves = in_first_wave();
+        waves.sit_out();
+        assert!((0..3).all(|level| !waves.is_due(level) && !waves.holds_back(level, 1)));
     }
 
     #[test]
