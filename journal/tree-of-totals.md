@@ -1,5 +1,7 @@
 # The tree of totals at 1,000 edges
 
+**Partly overturned** by [waves](waves.md): a busy cluster reports every 2 s, and codes totals by their rises.
+
 **Confirms** the starting design's tree against a column for each ledger, by measurement. **Overturns** our own first way of merging and
 storing it. All figures are ours unless they say otherwise. Bytes and lags come from `driftwood-lab gossip --seconds 4`, which runs the shipped
 cores on a virtual clock at the full 6,700 returns a second, and are exact for its seed. CPU times were taken on a busy machine.
