@@ -55,3 +55,13 @@ What an edge sends now counts too. The table is from before that.
 `driftwood-lab load workloads/scale/split-storm.toml --history-steps 200` **failed** on five cores that compilers shared. Its 105 edges stopped finishing syncs after about 12 s, before the split,
 and 30 answers were wrong, all in lists that were called not current. `b61d631c`, which has no waves, collapsed in the same way after about 30 s, with wrong answers too. One run of each, under different
 outside load, cannot say whether waves hasten that. They could, since a late wave adds reports at its deadlines. So an edge that runs late now sits waves out. That load has not been repeated since.
+
+With `--edges 30`, on three cores, it passed: 8,000 returns through the split, with nothing wrong, lost or doubled, and 200 KB/s of gossip. The cores were still too few after healing, when syncs stalled
+for 15 s. So its cap lag p99 was 15 s away from faults, and 0.7% of the impressions were past a cap.
+
+A rolling upgrade of 30 edges from `b61d631c`, a third at a time under 90 returns a second, passed too. Both runs were from before late edges sat waves out.
+
+## Ten times the rate
+
+`driftwood-lab gossip --edges 294 --campaigns 8000 --scale 2 --seconds 4 --steady` gives a fifth of the keys the rates of `forty-million.toml`. The storm took 66 KB/s, and the latest total 3.2 s.
+The ordinary peak, at 97 KB/s, then costs more than the storm. All 40,000 keys were not run at that rate. Nor were 10,000 edges, which would take 300 GB.
