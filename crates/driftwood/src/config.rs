@@ -45,6 +45,7 @@ pub struct Config {
 pub struct Retry {
     /// How long an edge may say nothing before another is tried, at first. It grows by half after each
     /// attempt that timed out, up to 30 s, and shrinks again on a quick link. Uploads are given more.
+    /// A sync's first connection is given half of this less, if there is another edge to try.
     pub silence: Duration,
     /// The wait after the first failure of a sync. It doubles with each one that got no further.
     pub backoff_first: Duration,

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use super::backoff::Backoff;
+use driftwood_dial::Backoff;
+
 use super::signal::{Call, Signal};
 use crate::{Device, Error, SyncReport};
 

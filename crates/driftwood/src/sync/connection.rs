@@ -81,6 +81,10 @@ impl Settings {
     }
 
     fn agent(&self, tls: TlsConfig, meter: &Meter) -> Agent {
+        self.agent_connecting_within(self.silence.allowed(), tls, meter)
+    }
+
+    fn agent_connecting_within(&self, limit: Duration, tls: TlsConfig, meter: &Meter) -> Agent {
         let silence = Some(self.silence.allowed());
         let config = Agent::config_builder()
             .tls_config(tls)
@@ -90,7 +94,7 @@ impl Settings {
             .user_agent("")
             .accept("")
             // TCP's handshake, then TLS's.
-            .timeout_connect(silence)
+            .timeout_connect(Some(limit))
             .timeout_per_read(silence)
             .timeout_per_write(silence);
         let connector =
@@ -123,6 +127,12 @@ impl<'a> Connection<'a> {
             was_too_large: Cell::new(false),
             revision: Cell::new(0),
         }
+    }
+
+    /// Gives the handshakes with the edge less time than usual. Call it before the first request.
+    pub(super) fn connect_within(&self, limit: Duration) {
+        let tls = self.settings.tls.clone();
+        self.agent.replace(self.settings.agent_connecting_within(limit, tls, &self.meter));
     }
 
     /// Whether the edge turned down a request that it might have served without its uploads.

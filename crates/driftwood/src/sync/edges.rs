@@ -1,10 +1,11 @@
 //! Which edge to try next.
 //!
 //! A device stays with an edge while it works: that edge keeps its ledger, and can send it the
-//! smallest downloads. After a failure it picks at random, so a dead edge's devices spread evenly.
+//! smallest downloads. After a failure, [`Failover`] picks among those that have not asked for a pause.
 
 use std::time::{Duration, Instant};
 
+use driftwood_dial::{Failover, Reached};
 use rand::seq::IteratorRandom;
 
 use super::neighbourhood::Neighbourhood;
@@ -13,12 +14,16 @@ use crate::Error;
 /// No edge may send a device away for longer.
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(10 * 60);
 
+#[derive(Default)]
 pub(super) struct Edges {
     edges: Vec<Edge>,
     current: usize,
     configured: Vec<String>,
     /// `None` if the device is not to learn.
     learned: Option<Neighbourhood>,
+    failover: Failover<String>,
+    /// The next sync begins here. One lost packet must not move a device from its nearest edge for good.
+    second_chance: Option<String>,
 }
 
 struct Edge {
@@ -31,8 +36,7 @@ struct Edge {
 
 impl Edges {
     pub(super) fn new(urls: Vec<String>) -> Result<Self, Error> {
-        let mut edges =
-            Self { edges: Vec::new(), current: 0, configured: Vec::new(), learned: None };
+        let mut edges = Self::default();
         edges.configure(urls).map(|()| edges)
     }
 
@@ -42,6 +46,7 @@ impl Edges {
         self.configured =
             urls.map(|url| checked_url(url).map(Into::into)).collect::<Result<_, _>>()?;
         self.edges.clear();
+        self.second_chance = None;
         self.rebuild();
         Ok(())
     }
@@ -73,6 +78,30 @@ impl Edges {
         self.edges = edges;
     }
 
+    /// Says whether the sync begins with an edge's second chance.
+    pub(super) fn begin_sync(&mut self) -> bool {
+        self.failover.begin_sync();
+        let place = self.second_chance.take().and_then(|url| self.place_of(&url));
+        place.inspect(|&place| self.current = place).is_some()
+    }
+
+    pub(super) fn finish_sync(&mut self, url: &str) {
+        self.failover.finish(url.into());
+    }
+
+    /// The edge at `url` was left after only a short wait.
+    pub(super) fn grant_second_chance(&mut self, url: &str) {
+        self.second_chance = Some(url.into());
+    }
+
+    pub(super) fn has_another_ready(&self, url: &str) -> bool {
+        self.edges.iter().any(|edge| edge.url != url && edge.ready_at <= Instant::now())
+    }
+
+    fn place_of(&self, url: &str) -> Option<usize> {
+        self.edges.iter().position(|edge| edge.url == url)
+    }
+
     /// The edge to try, and how long to wait first.
     pub(super) fn current(&self) -> Result<(String, Duration), Error> {
         let none = || Error::Config("this device knows no edge; give it an edge's URL".into());
@@ -95,26 +124,31 @@ impl Edges {
     }
 
     /// Leaves the edge at `url` for another that is ready, or else the one that is ready first.
-    pub(super) fn leave(&mut self, url: &str, retry_after: Option<Duration>) {
+    pub(super) fn leave(&mut self, url: &str, reached: Reached, retry_after: Option<Duration>) {
         let now = Instant::now();
         for edge in self.edges.iter_mut().filter(|edge| edge.url == url) {
             edge.ready_at = now + retry_after.unwrap_or_default().min(RETRY_AFTER_MAX);
         }
-        self.move_on(url, &[]);
+        self.move_on(url, reached, &[]);
     }
 
     /// Moves on if the edge to try is one of `shunned`. False if every edge is.
     pub(super) fn shun(&mut self, shunned: &[String]) -> bool {
-        let is_shunned = self.edges.get(self.current).is_some_and(|it| shunned.contains(&it.url));
-        !is_shunned || self.move_on("", shunned)
+        let current = self.edges.get(self.current).map(|it| it.url.clone());
+        current.is_none_or(|url| {
+            !shunned.contains(&url) || self.move_on(&url, Reached::Nothing, shunned)
+        })
     }
 
-    fn move_on(&mut self, from: &str, shunned: &[String]) -> bool {
+    fn move_on(&mut self, from: &str, reached: Reached, shunned: &[String]) -> bool {
         let now = Instant::now();
         let edges = self.edges.iter().enumerate().filter(|(_, edge)| !shunned.contains(&edge.url));
-        let ready = edges.clone().filter(|(_, edge)| edge.url != from && edge.ready_at <= now);
-        let next = ready.choose(&mut rand::rng()).or_else(|| edges.min_by_key(|it| it.1.ready_at));
-        next.map(|(index, _)| index).inspect(|&index| self.current = index).is_some()
+        let ready = edges.clone().filter(|(_, edge)| edge.ready_at <= now);
+        let next =
+            self.failover.next(from.into(), reached, ready.map(|(_, edge)| edge.url.clone()));
+        let soonest = || edges.min_by_key(|(_, edge)| edge.ready_at).map(|(index, _)| index);
+        let next = next.and_then(|url| self.place_of(&url)).or_else(soonest);
+        next.inspect(|&index| self.current = index).is_some()
     }
 }
 
@@ -133,11 +167,11 @@ mod tests {
     #[test]
     fn an_edge_that_asks_for_time_is_left_alone_for_that_long() {
         let mut edges = Edges::new(vec!["https://a".into(), "https://b/".into()]).unwrap();
-        edges.leave("https://a", Some(Duration::from_secs(100)));
-        edges.leave("https://b", None);
+        edges.leave("https://a", Reached::Nothing, Some(Duration::from_secs(100)));
+        edges.leave("https://b", Reached::Nothing, None);
         assert_eq!(edges.current().unwrap(), ("https://b".into(), Duration::ZERO));
 
-        edges.leave("https://b", Some(Duration::from_secs(200)));
+        edges.leave("https://b", Reached::Nothing, Some(Duration::from_secs(200)));
         let (url, wait) = edges.current().unwrap();
         assert!(url == "https://a" && wait > Duration::from_secs(50));
     }

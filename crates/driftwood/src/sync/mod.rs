@@ -1,7 +1,6 @@
 //! Syncing: the only part of the library that touches the network.
 
 mod background;
-mod backoff;
 mod connection;
 mod edges;
 mod meter;

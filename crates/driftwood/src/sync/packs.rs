@@ -12,7 +12,8 @@ use std::{io, thread};
 use driftwood_protocol::device::Session;
 use driftwood_protocol::download::{DownloadError, PackId};
 
-use super::backoff::Backoff;
+use driftwood_dial::Backoff;
+
 use super::connection::{Connection, Failure};
 use super::meter::SLOW_LINK_BYTES_PER_S;
 use super::run::{Run, now_ms};

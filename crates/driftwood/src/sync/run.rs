@@ -8,11 +8,11 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
+use driftwood_dial::{Backoff, Reached};
 use driftwood_protocol::device::{Outcome, Session};
-use driftwood_protocol::{Remnant, Storage};
+use driftwood_protocol::{Coverage, Remnant, Storage};
 use driftwood_store::Term;
 
-use super::backoff::Backoff;
 use super::connection::{Answer, Connection, Settings};
 use super::edges::{self, Edges};
 use super::meter::Meter;
@@ -123,6 +123,8 @@ pub(super) struct Run<'a> {
     attempts: u32,
     /// This attempt has done some of a long upload or download, which the next need not repeat.
     pub(super) has_advanced: bool,
+    /// How far this attempt has got.
+    reached: Reached,
     /// The largest remnant since a large reply last came whole.
     remnant_bytes: usize,
     /// Some edge has answered a request for the views.
@@ -178,7 +180,7 @@ impl Device {
         let edge = edges::checked_url(edge)?;
         let (signal, mut on_progress) = (Signal::default(), |_: SyncProgress| {});
         let mut run = Run::new(self, &signal, &mut on_progress);
-        self.guard(|| run.attempt(edge).map(|outcome| run.report(edge.into(), outcome)))
+        self.guard(|| run.attempt(edge, None).map(|outcome| run.report(edge.into(), outcome)))
     }
 
     /// Replaces [`Config::edges`](crate::Config::edges). The next sync starts at the first.
@@ -218,6 +220,7 @@ impl<'a> Run<'a> {
             meter: Meter::default(),
             attempts: 0,
             has_advanced: false,
+            reached: Reached::Nothing,
             remnant_bytes: 0,
             has_asked_for_views: false,
             decliners: Vec::new(),
@@ -230,6 +233,7 @@ impl<'a> Run<'a> {
         let (mut started, mut backoff) = afresh();
         let (mut served, mut failure, mut suspensions) = (None, None, 0);
         let (mut refusers, mut refusal) = (Vec::new(), None);
+        let is_second_chance = lock(edges).begin_sync();
         loop {
             let (edge, asked) = lock(edges).current()?;
             let wait = if self.attempts == 0 { asked } else { asked.max(backoff.next_wait()) };
@@ -246,19 +250,24 @@ impl<'a> Run<'a> {
                 return served.map(|(edge, outcome)| self.report(edge, outcome)).ok_or(failure);
             }
             let is_last_chance = refusers.len() >= REFUSALS_BELIEVED;
-            match self.attempt(&edge) {
+            let outcome = match self.attempts {
+                0 => self.first_attempt(&edge, is_second_chance),
+                _ => self.attempt(&edge, None),
+            };
+            match outcome {
                 Ok(outcome)
                     if outcome.settled
                         && (outcome.current || outcome.denied)
                         && (outcome.waiting == 0 || !self.tries_elsewhere(&edge)) =>
                 {
+                    lock(edges).finish_sync(&edge);
                     if outcome.stranded {
-                        lock(edges).leave(&edge, None);
+                        lock(edges).leave(&edge, self.reached, None);
                     }
                     return Ok(self.report(edge, outcome));
                 }
                 Ok(outcome) => {
-                    lock(edges).leave(&edge, None);
+                    lock(edges).leave(&edge, self.reached, None);
                     suspensions += u32::from(outcome.settled && outcome.suspended.is_some());
                     if suspensions == SUSPENSIONS_MAX {
                         return Ok(self.report(edge, outcome));
@@ -267,14 +276,14 @@ impl<'a> Run<'a> {
                 }
                 Err(error @ Error::Unavailable { retry_after, .. }) => {
                     tracing::debug!(%error, "trying another edge");
-                    lock(edges).leave(&edge, retry_after);
+                    lock(edges).leave(&edge, Reached::Nothing, retry_after);
                     failure = Some(error);
                     if self.has_advanced {
                         (started, backoff) = afresh();
                     }
                 }
                 Err(error @ (Error::Refused { .. } | Error::Unauthorized { .. })) => {
-                    lock(edges).leave(&edge, None);
+                    lock(edges).leave(&edge, Reached::Nothing, None);
                     refusers.push(edge);
                     refusal = Some(error);
                 }
@@ -295,11 +304,29 @@ impl<'a> Run<'a> {
         is_new && self.decliners.len() <= REFUSALS_BELIEVED
     }
 
-    fn attempt(&mut self, edge: &str) -> Result<Outcome, Error> {
+    /// Waits less for the handshakes, if the sync can go on elsewhere.
+    fn first_attempt(&mut self, edge: &str, is_second_chance: bool) -> Result<Outcome, Error> {
+        let Network { retry, edges, settings, .. } = self.device.network();
+        let (limit, began) = (settings.silence.allowed_for_first_connection(), Instant::now());
+        let is_hurried =
+            retry.patience > settings.silence.allowed() && lock(edges).has_another_ready(edge);
+        let outcome = self.attempt(edge, is_hurried.then_some(limit));
+        let was_silent = self.meter.bytes_down() == 0 && began.elapsed() >= limit;
+        if is_hurried && was_silent && !is_second_chance {
+            lock(edges).grant_second_chance(edge);
+        }
+        outcome
+    }
+
+    fn attempt(&mut self, edge: &str, connect_within: Option<Duration>) -> Result<Outcome, Error> {
         let (device, network) = (self.device, self.device.network());
         let _turn = lock(&network.turn);
         (self.attempts, self.has_advanced) = (self.attempts + 1, false);
+        self.reached = Reached::Nothing;
         let connection = Connection::new(edge, &network.settings, &self.meter);
+        if let Some(limit) = connect_within {
+            connection.connect_within(limit);
+        }
         if SystemTime::UNIX_EPOCH.elapsed().is_err() {
             return Err(connection.unavailable("this device's clock is before 1970; set it right"));
         }
@@ -312,7 +339,7 @@ impl<'a> Run<'a> {
             if let Err(error) = self.converse(&connection, session, Commit::WhenThereIsRoom) {
                 tracing::debug!(%error, "cannot upload either");
                 // Or the next sync would begin here again.
-                lock(&network.edges).leave(edge, error.retry_after());
+                lock(&network.edges).leave(edge, Reached::Nothing, error.retry_after());
             }
         } else if connection.turned_uploads_down() {
             self.only_download(&connection);
@@ -420,6 +447,8 @@ impl<'a> Run<'a> {
         }
         match answer? {
             Answer::Whole(reply) => {
+                let has_views = !reply.catching_up && reply.relay.coverage == Coverage::Whole;
+                self.reached = if has_views { Reached::Views } else { Reached::Answer };
                 let safe_before = device.status()?.safe;
                 let received = device.transact_with(commit, |core, disk| {
                     core.receive(now_ms(), disk, session, &exchange, &reply)

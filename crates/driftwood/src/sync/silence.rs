@@ -23,6 +23,10 @@ impl Silence {
         *lock(&self.allowed)
     }
 
+    pub(super) fn allowed_for_first_connection(&self) -> Duration {
+        driftwood_dial::first_connection_limit(self.allowed(), self.least)
+    }
+
     /// An attempt has timed out. It grows only by half, because most often the edge is dead.
     pub(super) fn grow(&self) {
         let mut allowed = lock(&self.allowed);

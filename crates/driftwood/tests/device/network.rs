@@ -82,6 +82,19 @@ fn a_sync_leaves_a_silent_edge_and_a_dead_one_and_then_stays_where_it_is_served(
 }
 
 #[test]
+fn an_edge_that_was_left_after_a_short_wait_gets_one_more_chance() {
+    let cluster = Cluster::running(1);
+    let (phone, silent) = (cluster.phone("a"), TcpListener::bind("127.0.0.1:0").unwrap());
+    phone.set_edges([url_of(&silent), cluster.url(0)]).unwrap();
+    let firsts = [(); 3].map(|()| {
+        let mut first = None;
+        phone.sync_with_progress(|it| _ = first.get_or_insert(it.edge.to_owned())).unwrap();
+        first.unwrap()
+    });
+    assert_eq!(firsts, [url_of(&silent), url_of(&silent), cluster.url(0)]);
+}
+
+#[test]
 fn an_edge_without_its_mates_serves_the_sync_but_does_not_call_it_safe() {
     let mut cluster = Cluster::running(3);
     cluster.stop(1);

@@ -280,6 +280,7 @@ impl fmt::Display for Report {
                 self.stretch
             )?;
         }
+        writeln!(f, "Phones followed the library's choice of edge, and its timeouts")?;
         if !self.witnesses_on_disk {
             writeln!(
                 f,

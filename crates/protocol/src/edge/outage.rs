@@ -88,6 +88,7 @@ impl Edge {
     /// those who wait for a read token, and asks its mates for hellos.
     pub(super) fn flush_in_outage(&mut self, now: Millis, disk: &mut dyn Storage) -> Vec<Output> {
         let freshness = Freshness {
+            hears_no_member: false,
             is_cut_off: true,
             is_behind: self.is_behind(),
             is_starting: false,

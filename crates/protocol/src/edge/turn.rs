@@ -217,8 +217,11 @@ impl Edge {
         let is_behind = has_missed_writes || self.lag.is_behind(now);
         let is_starting =
             !neighbours.members.is_empty() && self.lag.is_starting(|| Progress::of(state), now);
+        let hears_no_member = self.opened_at + SILENCE_MS <= now
+            && !neighbours.members.iter().any(|&member| self.links.is_heard(member, now));
         let freshness = Freshness {
             is_cut_off,
+            hears_no_member,
             is_behind,
             is_starting,
             may_be_stale: is_starting || may_be_stale,

@@ -30,6 +30,7 @@ mod slow;
 mod staleness;
 mod tables;
 mod tokens;
+mod waits;
 mod waves;
 mod whole;
 

@@ -12,7 +12,7 @@ use driftwood_protocol::{
 use hyper::Uri;
 
 use super::{
-    Attempt, Errand, Fetched, SILENCE, Setback, StaleList,
+    Attempt, Errand, Fetched, Setback, StaleList,
     bits::digest,
     holding::{Holding, Spares},
     merging::{Reader, Received, open_part},
@@ -139,7 +139,7 @@ impl Light {
         let only_uploads = sync.download.is_none();
         let mut connection = match only_uploads.then(|| run.spares.take(attempt.edge)).flatten() {
             Some(spare) => spare,
-            None => run.https.connect(attempt.edge, SILENCE, attempt.link).await?,
+            None => attempt.connect(run).await?,
         };
         let mut deliveries = disk.outbox.deliveries();
         let mut pack_chances = PACKS_GIVEN_UP_MAX;

@@ -23,6 +23,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use driftwood_dial::{Backoff, Failover, Reached, first_connection_limit};
 use driftwood_edge::api::ErrorCode;
 use driftwood_protocol::{EdgeId, LedgerId};
 
@@ -47,9 +48,12 @@ use crate::workload::{CampaignId, PhoneId, PlannedLink, PlannedSync};
 
 /// A phone gives up on an edge that says nothing for this long.
 const SILENCE: Duration = Duration::from_secs(2);
+const SILENCE_MAX: Duration = Duration::from_secs(30);
 const BACK_OFF_FIRST: Duration = Duration::from_millis(100);
 const BACK_OFF_MAX: Duration = Duration::from_secs(5);
+const SILENT: &str = "silence";
 const CATCHING_UP: &str = "catching up";
+const NOT_SAFE: &str = "not safe";
 const NOT_CURRENT: &str = "not current";
 
 /// One phone.
@@ -57,6 +61,7 @@ pub struct Phone {
     id: PhoneId,
     kind: Kind,
     last_list: Option<LastList>,
+    failover: Failover<u16>,
 }
 
 enum Kind {
@@ -78,13 +83,25 @@ struct Attempt<'a> {
     edge: usize,
     lose_reply: bool,
     link: &'a Arc<Link>,
+    silence: Duration,
+    /// The handshakes get less time, as in the library's first attempt.
+    is_hurried: bool,
 }
 
 impl Attempt<'_> {
+    async fn connect(&self, run: &Run) -> Result<Connection, CallError> {
+        let connecting = run.https.connect(self.edge, self.silence, self.link);
+        if !self.is_hurried {
+            return connecting.await;
+        }
+        let limit = first_connection_limit(self.silence, SILENCE);
+        tokio::time::timeout(limit, connecting).await.unwrap_or(Err(CallError::Silence))
+    }
+
     /// Replaces the attempt's connection if it has closed, as it may while a pack comes over another.
     async fn reconnect(&self, run: &Run, connection: &mut Connection) -> Result<(), CallError> {
         if connection.is_closed() {
-            *connection = run.https.connect(self.edge, SILENCE, self.link).await?;
+            *connection = self.connect(run).await?;
         }
         Ok(())
     }
@@ -125,13 +142,15 @@ pub enum Outcome {
 impl Phone {
     /// A light phone that has never synced.
     pub fn light(run: &Run, id: PhoneId, home: usize) -> Self {
-        Self { id, kind: Kind::Light(Light::new(home_ledger(run, id, home))), last_list: None }
+        let kind = Kind::Light(Light::new(home_ledger(run, id, home)));
+        Self { id, kind, last_list: None, failover: Failover::default() }
     }
 
     /// A real phone that has never synced.
     pub fn real(run: &Run, id: PhoneId, home: usize) -> anyhow::Result<Self> {
         let real = Real::new(run, id, token(run, id, home_ledger(run, id, home)))?;
-        Ok(Self { id, kind: Kind::Real(Box::new(real)), last_list: None })
+        let kind = Kind::Real(Box::new(real));
+        Ok(Self { id, kind, last_list: None, failover: Failover::default() })
     }
 
     pub fn id(&self) -> PhoneId {
@@ -271,8 +290,13 @@ impl Phone {
         mut note: impl FnMut(usize),
         mut judge: impl FnMut(StaleList),
     ) -> anyhow::Result<Option<Fetched>> {
-        let mut attempt = Attempt { edge: sync.edge, lose_reply: sync.lose_reply, link };
-        let (mut back_off, mut uploads_again) = (BACK_OFF_FIRST, false);
+        let PlannedSync { edge, lose_reply, .. } = *sync;
+        let is_hurried = sync.number > 0 && run.plan.edges() > 1;
+        let mut attempt = Attempt { edge, lose_reply, link, silence: SILENCE, is_hurried };
+        let afresh = || Backoff::new(BACK_OFF_FIRST, BACK_OFF_MAX);
+        let (mut back_off, mut uploads_again) = (afresh(), false);
+        let mut pauses = Pauses::default();
+        self.failover.begin_sync();
         loop {
             note(attempt.edge);
             let result = match &mut self.kind {
@@ -282,14 +306,17 @@ impl Phone {
             };
             drop(pass);
             let was_answered = link.was_answered.swap(false, Relaxed);
-            match result {
-                Ok(fetched) => return Ok(Some(fetched)),
+            let (reached, wait) = match result {
+                Ok(fetched) => {
+                    self.failover.finish(attempt.edge as u16);
+                    return Ok(Some(fetched));
+                }
                 Err(Setback::Tool(error)) => return Err(error),
                 Err(Setback::Wrong(wrong)) => {
                     run.score.wrong(format_args!("{self}, at edge {}", attempt.edge), wrong);
                     return Ok(None);
                 }
-                Err(Setback::ReplyLost) => attempt.lose_reply = false,
+                Err(Setback::ReplyLost) => (Reached::Nothing, Duration::ZERO),
                 Err(setback) => {
                     let (cause, named) = match setback {
                         Setback::Retry(cause, named) => (cause, named),
@@ -317,22 +344,52 @@ impl Phone {
                     if let Kind::Light(light) = &mut self.kind
                         && light.take_has_advanced()
                     {
-                        back_off = BACK_OFF_FIRST;
+                        back_off = afresh();
                     }
-                    let pause = tokio::time::sleep(named.unwrap_or(back_off));
-                    if run.give_up.run_until_cancelled(pause).await.is_none() {
-                        return Ok(None);
+                    if cause == SILENT {
+                        attempt.silence = (attempt.silence * 3 / 2).min(SILENCE_MAX);
                     }
-                    back_off = (2 * back_off).min(BACK_OFF_MAX);
-                    attempt.lose_reply = false;
+                    pauses.extend(named.map(|wait| (attempt.edge as u16, Instant::now() + wait)));
+                    let reached = match cause {
+                        NOT_CURRENT | NOT_SAFE => Reached::Views,
+                        CATCHING_UP => Reached::Answer,
+                        _ => Reached::Nothing,
+                    };
+                    (reached, back_off.next_wait())
                 }
+            };
+            let (next, asked) = self.next_edge(run, attempt.edge as u16, reached, &pauses);
+            let pause = tokio::time::sleep(wait.max(asked));
+            if run.give_up.run_until_cancelled(pause).await.is_none() {
+                return Ok(None);
             }
-            let edges = run.plan.edges();
-            attempt.edge = (attempt.edge + rand::random_range(1..edges.max(2))) % edges;
+            attempt =
+                Attempt { edge: next.into(), lose_reply: false, is_hurried: false, ..attempt };
             pass = self.pass(run, sync, Instant::now()).await;
         }
     }
+
+    /// The edge to try after `failed`, and how much is left of the pause that it has asked for.
+    fn next_edge(
+        &mut self,
+        run: &Run,
+        failed: u16,
+        reached: Reached,
+        pauses: &Pauses,
+    ) -> (u16, Duration) {
+        let (edges, now) = (0..run.plan.edges() as u16, Instant::now());
+        let left = |edge: &u16| {
+            pauses.get(edge).map_or(Duration::ZERO, |end| end.saturating_duration_since(now))
+        };
+        let ready = edges.clone().filter(|edge| left(edge).is_zero());
+        let next = self.failover.next(failed, reached, ready);
+        let next = next.or_else(|| edges.min_by_key(left)).unwrap_or(failed);
+        (next, left(&next))
+    }
 }
+
+/// When each pause that an edge has asked for ends.
+type Pauses = std::collections::BTreeMap<u16, Instant>;
 
 /// Leave to hold a connection, if that takes any.
 type Pass<'a> = Option<tokio::sync::SemaphorePermit<'a>>;
@@ -372,7 +429,7 @@ impl fmt::Display for Phone {
 }
 
 impl Setback {
-    const NOT_SAFE: Self = Self::Retry("not safe", None);
+    const NOT_SAFE: Self = Self::Retry(NOT_SAFE, None);
     const CATCHING_UP: Self = Self::Retry(CATCHING_UP, None);
 
     fn tool(error: impl Into<anyhow::Error>) -> Self {
@@ -390,7 +447,7 @@ impl From<CallError> for Setback {
     fn from(error: CallError) -> Self {
         use ErrorCode::*;
         match error {
-            CallError::Silence => Self::Retry("silence", None),
+            CallError::Silence => Self::Retry(SILENT, None),
             CallError::Broken(_) => Self::Retry("connection", None),
             CallError::Refused { code: Overloaded, retry_after, .. } => {
                 Self::Retry("overloaded", retry_after)

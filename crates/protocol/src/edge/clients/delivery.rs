@@ -159,7 +159,12 @@ impl Delivery {
             inquiry.asked.inspect(|&(keeper, _)| io.links.suspect(keeper, io.now));
             match inquiry.untried.pop() {
                 Some(keeper) => {
-                    inquiry.asked = Some((keeper, io.now + DETOUR_MS));
+                    // Those that have been silent come last, and share one wait. Otherwise each
+                    // request in a partition would wait for all three in turn.
+                    let shares_wait =
+                        io.links.is_suspect(keeper, io.now) && !inquiry.untried.is_empty();
+                    inquiry.asked =
+                        Some((keeper, io.now + if shares_wait { 0 } else { DETOUR_MS }));
                     if !io.links.is_clogged(keeper, io.now) {
                         ledgers.inquire(keeper, inquiry.batch.clone());
                     }
@@ -172,6 +177,11 @@ impl Delivery {
     /// Whether this edge's totals reflect the batch, or cannot be made to.
     pub fn is_reflected(&self) -> bool {
         self.inquiry.is_none()
+    }
+
+    /// Whether nothing is left to wait for but a confirmation.
+    pub fn awaits_only_confirmation(&self) -> bool {
+        self.is_reflected() && !self.is_confirmed
     }
 
     /// Whether it is for a ledger of which no keeper has answered.

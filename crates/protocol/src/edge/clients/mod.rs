@@ -43,6 +43,8 @@ const REPLIES_BYTES_MAX: usize = 32 << 20;
 #[derive(Clone, Copy)]
 pub(super) struct Freshness {
     pub is_cut_off: bool,
+    /// It may hear other edges, but none whose copy would make a write safe.
+    pub hears_no_member: bool,
     pub is_behind: bool,
     /// It will soon know what it missed while it was down, so lists are worth waiting for.
     pub is_starting: bool,
@@ -216,12 +218,13 @@ impl Clients {
     /// Answers the requests that are ready, or out of time. The replicas must have been stepped.
     pub fn answer(
         &mut self,
-        Freshness { is_cut_off, is_behind, is_starting, may_be_stale }: Freshness,
+        freshness: Freshness,
         identity: &Identity,
         catch_up: &mut CatchUp,
         state: &mut State,
         io: &mut Io,
     ) -> Vec<Output> {
+        let Freshness { is_cut_off, is_behind, is_starting, may_be_stale, .. } = freshness;
         let (mut replies, mut built_bytes) = (Vec::new(), 0);
         let has_lists = !identity.catching_up && !is_behind;
         self.has_ready = false;
@@ -231,7 +234,7 @@ impl Clients {
             let response = match open {
                 Open::Settled(response) => Some(response),
                 Open::Sync(mut sync)
-                    if gives_up || sync.is_ready(has_lists, is_starting, state, io.now) =>
+                    if gives_up || sync.is_ready(has_lists, freshness, state, io.now) =>
                 {
                     if built_bytes >= REPLIES_BYTES_MAX {
                         self.has_ready = true;

@@ -8,6 +8,7 @@ use driftwood_lattice::{DotSet, Lattice};
 use driftwood_wire::{Features, device::Feature};
 
 use super::{
+    Freshness,
     admission::{Admitted, Rights},
     basis,
     check::OpenCheck,
@@ -160,14 +161,24 @@ impl OpenSync {
     }
 
     /// A device that must go elsewhere for its lists is told at once. It will be made safe there.
-    pub fn is_ready(&self, has_lists: bool, is_starting: bool, state: &State, now: Millis) -> bool {
+    /// Nor is it kept waiting for a confirmation that no member is there to give.
+    pub fn is_ready(
+        &self,
+        has_lists: bool,
+        Freshness { is_starting, hears_no_member, .. }: Freshness,
+        state: &State,
+        now: Millis,
+    ) -> bool {
         if !has_lists && (!self.downloads.is_empty() || self.check.is_some()) {
             return true;
         }
         if is_starting && !self.downloads.is_empty() {
             return false;
         }
-        self.deliveries.iter().all(|delivery| delivery.is_published(&state.ledgers))
+        let is_hopeless = |it: &Delivery| hears_no_member && it.awaits_only_confirmation();
+        self.deliveries
+            .iter()
+            .all(|delivery| delivery.is_published(&state.ledgers) || is_hopeless(delivery))
             && !self.lookups.iter().any(Lookup::is_waiting)
             && self.check.as_ref().is_none_or(OpenCheck::is_ready)
             && (self.patient_until <= now || self.coverage(state) != Coverage::Lacking)

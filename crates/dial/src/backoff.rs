@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
-pub(super) struct Backoff {
+/// The waits of one series of attempts.
+#[derive(Debug)]
+pub struct Backoff {
     next: Duration,
     max: Duration,
 }
 
 impl Backoff {
-    pub(super) fn new(first: Duration, max: Duration) -> Self {
+    /// The nominal wait starts at `first`, and stops growing at `max`.
+    pub fn new(first: Duration, max: Duration) -> Self {
         Self { next: first, max: max.max(first) }
     }
 
     /// From half to all of the nominal wait, which then doubles.
-    pub(super) fn next_wait(&mut self) -> Duration {
+    pub fn next_wait(&mut self) -> Duration {
         let nominal = self.next;
         self.next = nominal.saturating_mul(2).min(self.max);
         nominal - nominal.mul_f64(rand::random_range(0.0..0.5))
