@@ -51,6 +51,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [write-policies](write-policies.md): which token and which policy judge a saved write, and when a refusal is final
 - [outside-issuers](outside-issuers.md): tokens of a login service, and where its keys come from
 - [dialling](dialling.md): slow name servers, dead addresses, proxies and a public certificate
+- [short-tail](short-tail.md): where phones wait in a crash or a split, and what shortened it
 - [silent-mistakes](silent-mistakes.md): an edited file, a misspelt role, and a device that may not read
 - [console](console.md): watching a thousand edges from one
 - [console-truth](console-truth.md): why the console said that all was well when it was not
