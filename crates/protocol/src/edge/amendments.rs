@@ -203,7 +203,9 @@ impl Edge {
             && rules.restoration == charter.restoration
             && charter.versions.admits(&rules.versions)
         {
-            self.amend(rules, now, disk);
+            // The copy may be from a stolen machine that had this seat, so its keys need the CA's word.
+            let vetted = charter.vet(rules, &self.state.amendments.is_endorsed);
+            self.amend(&vetted, now, disk);
         }
     }
 
