@@ -80,3 +80,14 @@ Not tried: filing lists in an array by their numbers, a row's dots beside its ha
 **A first list** of a 5% slice is 369 KB. At 2 Mbit/s, with round trips of 40 to 200 ms, 120 installs took 1.85 s at p50 and 2.9 s at p99, and the slowest 3.8 s. The target was 2.5 s. The link alone explains 90% of it at p99.
 
 **The unsliced return** gave 206, 198 and 233 returns per CPU-second at `359c24dc`, and 213, 223 and 222 once slices had landed, with the other features of that hour.
+
+## Tightening the simulator
+
+A review found that three of the excuses above covered far more than they were made for, and that under `--days` the simulator asked the product what is closed.
+
+| Check | It excused | Now |
+|---|---|---|
+| Counts never fall | Any count that no row needed, at any commit, for ever after one change of claims, and in every history with upgrades | Only one that no row needed while a slice was being replaced, once, at the next launch |
+| Dead dots only grow | Those of `ads`, in every history with slices and upgrades | Only while the phone has lately had a file that slices `ads` |
+| No row leaves a slice, or comes back | Everything from a change of claims to the next current sync | Only the commit in which another slice may have replaced it. And a slice of earlier claims may gain no row. |
+| A closed day is not compared | What the product called closed | What the simulator works out from the agreed date. Each edge and phone must say the same of every key. |

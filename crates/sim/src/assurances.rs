@@ -14,7 +14,7 @@ use driftwood_protocol::{
 
 use super::{
     copies::{Name, UpdateStamp},
-    days::number_of,
+    days::{is_closed, number_of},
     edges::Process,
     operators::Job,
     phones::Phone,
@@ -49,7 +49,7 @@ impl Debt {
         let amount = |level| Some(replica.app().get(*tally)?.tally_kind()?.amount(*op, level).ok());
         let own = replica.level(*tally, key);
         let mut levels = readings.filter_map(|it| it.levels.get(&(*tally, number_of(key)?)));
-        !replica.has_closed(*tally, key)
+        !number_of(key).is_some_and(|it| is_closed((*tally, it), replica.calendar().agreed))
             && levels.any(|level| amount(own.joined(level)) != amount(own))
     }
 }

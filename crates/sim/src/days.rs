@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use driftwood_flow::{Calendar, Date, Key, RelationId, Row, TallyOp, Value};
+use driftwood_flow::{Date, Key, RelationId, Row, TallyOp, Value};
 use driftwood_lattice::Level;
 use driftwood_protocol::{Edge, EdgeId, device::Device};
 use rand::{RngExt, seq::IndexedRandom};
@@ -49,10 +49,21 @@ pub(super) fn number_of(key: &[Value]) -> Option<i64> {
 
 /// The level that `op` has just sent for a place. A phone keeps none for a closed day.
 pub(super) fn level_after(device: &Device, place @ (tally, _): Place, op: TallyOp) -> Level {
-    match device.holder().has_closed(tally, &key_of(place)) {
+    match is_closed(place, device.holder().calendar().agreed) {
         true => Level { up: (op == TallyOp::Insert).into(), down: 0 },
         false => device.holder().level(tally, &key_of(place)),
     }
+}
+
+/// Whether the place's day is closed once the edges have `agreed` on a date. This restates days.sql
+/// and the manual, so that none of the code that closes days has a part in it.
+pub(super) fn is_closed((tally, number): Place, agreed: Option<Date>) -> bool {
+    let open_days = match WIDEST[tally].name.as_str() {
+        "spend" => 2,
+        "visits" => 1,
+        _ => return false,
+    };
+    agreed.is_some_and(|agreed| FIRST_DAY + number / KEYS + open_days <= agreed.days())
 }
 
 fn date(day: i64) -> Date {
@@ -61,8 +72,7 @@ fn date(day: i64) -> Date {
 
 impl Reading {
     pub fn is_closed(&self, place: Place) -> bool {
-        let calendar = Calendar { today: None, agreed: self.agreed };
-        self.agreed.is_some() && WIDEST[place.0].retention.has_closed(&key_of(place), calendar)
+        is_closed(place, self.agreed)
     }
 }
 
@@ -127,6 +137,8 @@ impl World {
     pub fn check_days_on_phone(&mut self, number: usize) -> Result<()> {
         let agreed = self.phones[number].device.holder().calendar().agreed;
         ensure!(agreed <= self.true_day().map(date), "phone {number} closes days by {agreed:?}");
+        let holder = self.phones[number].device.holder();
+        self.check_closed_days(agreed, |tally, key| holder.has_closed(tally, key))?;
         let Phone { device, folder, .. } = &mut self.phones[number];
         let Some(today) = device.holder().calendar().today else { return Ok(()) };
         folder
@@ -141,6 +153,18 @@ impl World {
         Ok(())
     }
 
+    /// A replica that knows the date `agreed` calls just those days closed that are.
+    fn check_closed_days(
+        &self,
+        agreed: Option<Date>,
+        calls_closed: impl Fn(RelationId, &Key) -> bool,
+    ) -> Result<()> {
+        let mut places = self.record.ceilings.keys().take_while(|_| self.mix.day_ms.is_some());
+        let wrong = places.find(|&&it| calls_closed(it.0, &key_of(it)) != is_closed(it, agreed));
+        ensure!(wrong.is_none(), "as of {agreed:?}, it is wrong about whether {wrong:?} is closed");
+        Ok(())
+    }
+
     pub fn check_days_at(&self, edge: &Edge, reading: &Reading) -> Result<()> {
         let Some(today) = self.true_day().map(date) else { return Ok(()) };
         ensure!(
@@ -148,6 +172,7 @@ impl World {
             "it closes days as of {:?} on {today}",
             reading.agreed
         );
+        self.check_closed_days(reading.agreed, |tally, key| edge.replica().has_closed(tally, key))?;
         for tally in ["spend", "visits"].map(relation) {
             let first =
                 edge.replica().read(tally).iter().next().and_then(|row| number_of(&row[..2]));

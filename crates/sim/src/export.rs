@@ -16,7 +16,7 @@ use driftwood_protocol::{
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
-    days::{key_of, number_of},
+    days::{is_closed, key_of, number_of},
     record::{Effect, Place},
     schema::{APP, KEYS, WIDEST, relation},
     world::{Call, Event, World},
@@ -218,7 +218,7 @@ impl World {
             .layout
             .ledgers()
             .filter_map(keeper)
-            .any(|it| it.replica().has_closed(tally, &key_of(place)));
+            .any(|it| is_closed(place, it.replica().calendar().agreed));
         if WIDEST[tally].is_live() && !is_closed {
             for ledger in self.layout.ledgers() {
                 let total = |lane| {

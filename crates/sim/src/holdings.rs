@@ -135,7 +135,7 @@ impl World {
         let keyed = ["campaigns", "tracers", "live", "ads", "offered", "own_tracers"].map(relation);
         let is_sliced = |id| served.iter().flatten().any(|it| it.app.is_sliced(id));
         // No edge tells a phone anything of the slice of its earlier claims.
-        let is_moving = |id| is_sliced(id) && self.phones[number].folder.slices.is_moving();
+        let is_moving = |id| is_sliced(id) && self.phones[number].may_show_earlier_slices();
         for id in device.subscribed().filter(|&id| keyed.contains(&id) && !is_moving(id)) {
             let (published, ended) = (replica.publish(id), device.holder().state(id).dead());
             let derivations = device.holder().state(id).carriers().flatten();

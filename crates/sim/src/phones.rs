@@ -219,14 +219,10 @@ impl World {
     fn check_phone(&mut self, number: usize) -> Result<()> {
         self.check_new_doubts(number)?;
         self.check_days_on_phone(number)?;
+        let dead = self.read_dead_dots(number);
         let Phone { device, folder, .. } = &mut self.phones[number];
         self.digest.add_numbers(&[folder.disk.written.0]);
         let holder = device.holder();
-        // A slice has no removed dots, and a new file may slice `ads`.
-        let may_be_sliced =
-            |id| self.mix.has_slices && self.mix.has_upgrades && id == relation("ads");
-        let whole = device.subscribed().filter(|&id| !may_be_sliced(id));
-        let dead = DotSet::join_all(whole.map(|id| holder.state(id).dead()));
         // A game cannot ask for a tally that it was built without.
         let level = |tally, key: &_| {
             holder.app().get(tally).map_or(Level::default(), |_| holder.level(tally, key))
@@ -438,6 +434,7 @@ impl World {
         }
         let is_cut = !reply.pieces.is_empty() && self.befalls("reply_cut", self.mix.weather.cuts);
         let phone = &mut self.phones[number];
+        phone.note_reply(exchange.request.version, &reply);
         // A phone's clock is whatever its owner likes.
         let clock = self.rng.random_range(0..3_600_000);
         let unsafe_before = phone.claims_at(..Stage::Safe);

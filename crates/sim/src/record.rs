@@ -66,6 +66,8 @@ pub(super) struct Record {
     pub safe_versions: BTreeSet<VersionId>,
     /// Those that a lost disk has left above the version of every edge.
     pub lost_versions: BTreeSet<VersionId>,
+    /// The digests of the SQL files that have been proposed, and make `ads` a slice.
+    pub files_that_slice_ads: BTreeSet<u64>,
 }
 
 /// One operation of a write, which must show in the end unless it is excused.

@@ -10,7 +10,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use driftwood_flow::{App, Claims, Edit, RelationId, Row, TallyOp, Value};
-use driftwood_protocol::{EdgeId, Write, device::Identity};
+use driftwood_lattice::{DotSet, Lattice};
+use driftwood_protocol::{EdgeId, SyncReply, VersionId, Write, device::Identity};
 use rand::RngExt;
 
 use super::{
@@ -30,22 +31,21 @@ pub(super) struct Models(BTreeMap<(u64, i64), Arc<App>>);
 /// What the simulation knows of the slices in a phone's folder.
 #[derive(Clone, Default)]
 pub(super) struct SliceHistory {
-    /// The games that it has had since a sync last ended current. The slices that show are of these.
+    /// The games for which it has had replies since a sync last ended current. Its slices are of these.
     games: BTreeSet<i64>,
-    /// Whether it has ever had another game.
-    has_moved: bool,
-    /// The levels that its rows depend on.
-    needed: BTreeSet<Place>,
+    /// The digests of the SQL files that it has followed or been sent in that time.
+    files: BTreeSet<u64>,
+    /// Those of its last request and reply.
+    last_files: BTreeSet<u64>,
+    /// The levels that no row needed while a slice was being replaced. The next launch may lack them.
+    erasable: BTreeSet<Place>,
+    /// The phone, and its launch, in which it was last checked. A clone is another phone.
+    launch: Option<(usize, u32)>,
+    /// The removed dots that it knew then, leaving out those of `ads`.
+    dead_beside_ads: DotSet,
     tracers: BTreeSet<i64>,
-    /// The tracers that it has dropped under its present claims.
+    /// The tracers that it has dropped from the slice that shows.
     dropped: BTreeSet<i64>,
-}
-
-impl SliceHistory {
-    /// Whether its slices may still be those of earlier claims.
-    pub fn is_moving(&self) -> bool {
-        self.games.len() > 1
-    }
 }
 
 impl Phone {
@@ -53,9 +53,24 @@ impl Phone {
         self.identity.claims.text(&["game"])?.parse().ok()
     }
 
+    /// Whether its slices may still be those of earlier claims.
+    pub fn may_show_earlier_slices(&self) -> bool {
+        self.folder.slices.games.iter().any(|&game| Some(game) != self.game())
+    }
+
+    /// Notes a reply to a request that was made under the SQL file `followed`.
+    pub fn note_reply(&mut self, followed: VersionId, reply: &SyncReply) {
+        let (game, history) = (self.game(), &mut self.folder.slices);
+        history.games.extend(game);
+        let sent = reply.version.iter().map(|it| it.id);
+        history.last_files = sent.chain([followed]).map(|it| it.digest).collect();
+        history.files.extend(&history.last_files);
+    }
+
     /// Notes that all its slices are those of its present claims.
     pub fn note_slices_arrived(&mut self) {
         self.folder.slices.games = self.game().into_iter().collect();
+        self.folder.slices.files = self.folder.slices.last_files.clone();
     }
 
     /// Whether only other slices read the level at `place`, so that no edge will tell it if that is lost.
@@ -155,21 +170,47 @@ impl World {
         }
     }
 
-    /// Checks a phone's slices after a commit: each is of one game, and under the same claims no row
-    /// leaves without a safe delete, or comes back.
+    /// Whether a SQL file that the phone has lately had slices `ads`.
+    fn may_slice_ads(&self, number: usize) -> bool {
+        let Phone { device, folder, .. } = &self.phones[number];
+        let mut files = folder.slices.files.iter().copied().chain([device.holder().app().digest()]);
+        files.any(|digest| self.record.files_that_slice_ads.contains(&digest))
+    }
+
+    /// The removed dots that the phone knows of. A slice has none, so it may forget those of `ads`
+    /// when that becomes one.
+    pub fn read_dead_dots(&mut self, number: usize) -> DotSet {
+        let (ads, may_slice_ads) = (relation("ads"), self.may_slice_ads(number));
+        let Phone { device, folder, .. } = &mut self.phones[number];
+        let dead_of = |id| device.holder().state(id).dead();
+        let others = DotSet::join_all(device.subscribed().filter(|&id| id != ads).map(dead_of));
+        let before = std::mem::replace(&mut folder.slices.dead_beside_ads, others.clone());
+        if may_slice_ads {
+            folder.reading.dots = folder.reading.dots.intersection(&before);
+            return others;
+        }
+        others.joined(dead_of(ads))
+    }
+
+    /// Checks a phone's slices after a commit: each is of one game, only that of the present claims
+    /// gains rows, and until another replaces it no row leaves without a safe delete, or comes back.
     pub fn check_slices(&mut self, number: usize, has_reset: bool) -> Result<()> {
         let phone = &mut self.phones[number];
         let Some(game) = phone.game() else { return Ok(()) };
+        let is_moving = phone.may_show_earlier_slices();
         let rows = phone.device.holder().read(relation("own_tracers"));
         let tracers = rows.iter().flat_map(|rows| rows.iter()).filter_map(|row| row[0].as_int());
         let (tracers, history) = (BTreeSet::from_iter(tracers), &mut phone.folder.slices);
-        history.games.insert(game);
-        history.has_moved |= history.is_moving();
-        let games = BTreeSet::from_iter(tracers.iter().map(|id| id % GAMES));
+        let games_of = |ids: &BTreeSet<i64>| BTreeSet::from_iter(ids.iter().map(|id| id % GAMES));
+        let games = games_of(&tracers);
         ensure!(games.len() < 2 && games.is_subset(&history.games), "it has tracers {tracers:?}");
+        let foreign = tracers.difference(&history.tracers).find(|&id| id % GAMES != game);
+        ensure!(foreign.is_none(), "the slice of its earlier claims has gained tracer {foreign:?}");
 
         let before = std::mem::replace(&mut history.tracers, tracers);
-        if has_reset || history.is_moving() {
+        // An empty slice does not show whose it is.
+        let may_be_replaced = is_moving && (games.is_empty() || games != games_of(&before));
+        if has_reset || may_be_replaced {
             history.dropped.clear();
         } else {
             for &id in before.difference(&history.tracers) {
@@ -183,16 +224,29 @@ impl World {
             let back = &history.tracers & &history.dropped;
             ensure!(back.is_empty(), "removed tracers came back into its slice: {back:?}");
         }
-
-        // When a slice replaces another, or a whole view, the levels that no row needs are erased.
-        let may_have_erased = history.has_moved || self.mix.has_upgrades;
-        let needed = self.record.ceilings.keys().copied().filter(|&place| phone.depends_on(place));
-        let (needed, folder) = (BTreeSet::from_iter(needed), &mut phone.folder);
-        let were_needed = std::mem::replace(&mut folder.slices.needed, needed);
-        let has_stayed =
-            |place: &Place| were_needed.contains(place) && folder.slices.needed.contains(place);
-        folder.reading.levels.retain(|place, _| !may_have_erased || has_stayed(place));
+        self.excuse_erased_levels(number);
         Ok(())
+    }
+
+    /// When a slice replaces another, or a whole view, the levels that no row needs leave the disk.
+    /// So each of those may fall once, at the next launch, unless a row has needed it meanwhile.
+    fn excuse_erased_levels(&mut self, number: usize) {
+        let may_slice_ads = self.may_slice_ads(number);
+        let phone = &mut self.phones[number];
+        let is_moving = phone.may_show_earlier_slices();
+        let may_replace_ads = may_slice_ads && (is_moving || phone.folder.slices.files.len() > 1);
+        let may_erase = |&(tally, _): &Place| match tally == relation("impressions") {
+            true => may_replace_ads,
+            false => is_moving,
+        };
+        let places = self.record.ceilings.keys().copied();
+        let unneeded = BTreeSet::from_iter(places.filter(|&place| !phone.depends_on(place)));
+        let (history, levels) = (&mut phone.folder.slices, &mut phone.folder.reading.levels);
+        history.erasable.extend(unneeded.iter().copied().filter(may_erase));
+        if history.launch.replace((number, phone.launch)) != Some((number, phone.launch)) {
+            std::mem::take(&mut history.erasable).iter().for_each(|it| _ = levels.remove(it));
+        }
+        history.erasable.retain(|place| unneeded.contains(place));
     }
 }
 

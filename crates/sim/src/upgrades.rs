@@ -17,6 +17,8 @@ use super::{
     world::{Call, World},
 };
 
+const SLICED_ADS: &str = "i.count < l.cap AND l.contract % 3 = auth.jwt()->>'game'";
+
 /// What a file may add. None can be taken back.
 const PRIORITY: u8 = 1;
 const TIER: u8 = 2;
@@ -86,11 +88,7 @@ impl Shape {
                 "LEFT JOIN impressions i ON i.id = l.id WHERE i.count < l.cap",
                 "WHERE l.cap > 9",
             ),
-            (
-                ads == 3 && self.has_slices,
-                "i.count < l.cap",
-                "i.count < l.cap AND l.contract % 3 = auth.jwt()->>'game'",
-            ),
+            (ads == 3 && self.has_slices, "i.count < l.cap", SLICED_ADS),
             (known == 1 && has(CLICKS), "id FROM liked", "id FROM clicks"),
             (known == 2 && has(AUTHOR), "id FROM notes", "id FROM notes WHERE author IS NULL"),
             (sizes == 1 && has(PRIORITY), "MAX(bid)", "MAX(priority)"),
@@ -182,6 +180,9 @@ impl World {
         let (app, base) = (shape.app(), versions.current().expect("an edge has a version"));
         let proposal = versions.propose(app.clone(), &base)?;
         let rivals = versions.rivals().count();
+        if app.source().contains(SLICED_ADS) {
+            self.record.files_that_slice_ads.insert(app.digest());
+        }
         for (name, count) in [("rivals_met", rivals), ("rivals_left", proposal.rivals.len())] {
             *self.paths.entry(name).or_default() += count as u64;
         }
