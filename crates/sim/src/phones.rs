@@ -219,7 +219,7 @@ impl World {
     fn check_phone(&mut self, number: usize) -> Result<()> {
         self.check_new_doubts(number)?;
         self.check_days_on_phone(number)?;
-        let dead = self.read_dead_dots(number);
+        let dead = self.read_dead_dots(number)?;
         let Phone { device, folder, .. } = &mut self.phones[number];
         self.digest.add_numbers(&[folder.disk.written.0]);
         let holder = device.holder();

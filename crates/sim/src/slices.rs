@@ -179,17 +179,24 @@ impl World {
 
     /// The removed dots that the phone knows of. A slice has none, so it may forget those of `ads`
     /// when that becomes one.
-    pub fn read_dead_dots(&mut self, number: usize) -> DotSet {
+    pub fn read_dead_dots(&mut self, number: usize) -> Result<DotSet> {
         let (ads, may_slice_ads) = (relation("ads"), self.may_slice_ads(number));
         let Phone { device, folder, .. } = &mut self.phones[number];
         let dead_of = |id| device.holder().state(id).dead();
         let others = DotSet::join_all(device.subscribed().filter(|&id| id != ads).map(dead_of));
         let before = std::mem::replace(&mut folder.slices.dead_beside_ads, others.clone());
+        // A dot that `ads` still knows must not cover for its loss elsewhere.
+        let is_checked = self.mix.has_slices && self.mix.has_upgrades;
+        ensure!(
+            !is_checked || folder.resets < device.resets() || others.covers(&before),
+            "phone {number} has forgotten the removed dots {:?}",
+            before.difference(&others)
+        );
         if may_slice_ads {
             folder.reading.dots = folder.reading.dots.intersection(&before);
-            return others;
+            return Ok(others);
         }
-        others.joined(dead_of(ads))
+        Ok(others.joined(dead_of(ads)))
     }
 
     /// Checks a phone's slices after a commit: each is of one game, only that of the present claims
