@@ -23,3 +23,11 @@ At first that order was the barrier's own. But a restart of the edge or of a pee
 A message now holds only consecutive turns. It used to wait only for the batches before its first, and so skipped any between its own. To wait for those instead would let two messages wait for each other. Retries deliver late batches in turn, or the held ones could fill the window.
 
 A late batch that was stored before turns were has turn 0, and those have no order among themselves.
+
+## What an independent review found
+
+All by reading. No history has shown any of them.
+
+- **Two more places lost the order.** Batches that are enclosed with a total went in the barrier's order, so after a restart their receiver gave them turns by their ids. And a merged batch took a new turn, behind batches whose totals might count its first part. Both now keep their turns.
+- **The first script passed before the fix too.** So did a second, in which only the earlier batch had another disk. (That one first went astray because the simulator counts cuts, and it cut a link twice.) A unit test of the pending log now checks the turns after a restart. No test yet makes the barrier itself hold a later turn for an earlier one across a restart.
+- Two offers can wait for each other if a batch of the earlier is folded meanwhile. That ends after 450 ms, when they enclose what they wait for, or after 1.5 s, when they are dropped and made again.

@@ -228,6 +228,12 @@ impl PendingLog {
         require(entry, "batch", disk).map(|it| it.batch)
     }
 
+    /// Reads batches for one message. Its receiver gives the late ones their turns in this order.
+    pub fn load_in_turn(&self, mut ids: Vec<BatchId>, disk: &mut dyn Storage) -> Vec<Batch> {
+        ids.sort_by_key(|&id| self.get(id).and_then(|held| held.late_turn));
+        ids.into_iter().filter_map(|id| Self::load(id, disk)).collect()
+    }
+
     /// As [`Self::load`], with its updates decoded.
     pub fn load_updates(id: BatchId, disk: &mut dyn Storage) -> Option<(Batch, Updates)> {
         let batch = Self::load(id, disk)?;
@@ -362,6 +368,8 @@ impl PendingLog {
         self.index(merged, merged.bytes(), admitted, None);
         self.held.entry(merged.id).and_modify(|it| {
             it.arrival = held.iter().map(|part| part.arrival).min().unwrap_or(0);
+            // All parts name the same totals, and a batch after the first may name one that counts it.
+            it.late_turn = held.iter().filter_map(|part| part.late_turn).min();
             (it.place, it.counted) =
                 (Some(place), held.iter().flat_map(|it| it.counted.iter()).collect())
         });
@@ -478,4 +486,53 @@ pub(crate) fn parse_key(key: &[u8]) -> Option<BatchId> {
         last: u64::from_be_bytes(*last),
         digest: if digest.is_empty() { None } else { Some(digest.try_into().ok()?) },
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_flow::RelationId;
+    use driftwood_lattice::Lane;
+
+    use super::*;
+    use crate::{Cell, MemoryStorage, Update};
+
+    fn late(writer: u8, after: u64, last: u64) -> Batch {
+        let id = (LedgerId(0), WriterId([writer; 16]), after, last).into();
+        let cell = Cell { tally: RelationId(1), lane: Lane::Up, key: 4_i64.into() };
+        let updates = Updates::pack(&vec![Update { cell, amount: 1 }; (last - after) as usize]);
+        Batch { under: Bytes::from_static(b"a total"), ..Batch::new(id, 0, updates.encode()) }
+    }
+
+    fn log_of(batches: &[&Batch]) -> (PendingLog, MemoryStorage) {
+        let mut disk = MemoryStorage::default();
+        let mut log = PendingLog::open(&mut disk, 0).unwrap();
+        batches.iter().for_each(|it| log.insert(it, Runs::default(), Some(0), &mut disk));
+        (log, disk)
+    }
+
+    #[test]
+    fn late_batches_keep_their_turns_through_a_restart() {
+        let batches = [3, 2, 1].map(|writer| late(writer, 0, 1));
+        let (_, mut disk) = log_of(&[&batches[0], &batches[1]]);
+        let mut log = PendingLog::open(&mut disk, 0).unwrap();
+        log.insert(&batches[2], Runs::default(), Some(0), &mut disk);
+        let turns = batches.map(|it| log.get(it.id).unwrap().late_turn.unwrap());
+        assert!(turns.is_sorted_by(|a, b| a < b), "{turns:?}");
+    }
+
+    #[test]
+    fn late_batches_are_enclosed_in_turn() {
+        let (first, second) = (late(2, 0, 1), late(1, 0, 1));
+        let (log, mut disk) = log_of(&[&first, &second]);
+        assert_eq!(log.load_in_turn(vec![second.id, first.id], &mut disk), [first, second]);
+    }
+
+    #[test]
+    fn a_merged_late_batch_keeps_the_turn_of_its_first_part() {
+        let (head, other, tail) = (late(1, 0, 1), late(2, 0, 1), late(1, 1, 2));
+        let (mut log, mut disk) = log_of(&[&head, &other, &tail]);
+        let merged = late(1, 0, 2);
+        log.replace(&[head.id, tail.id], &merged, &mut disk);
+        assert_eq!(log.load_in_turn(vec![other.id, merged.id], &mut disk), [merged, other]);
+    }
 }

@@ -22,11 +22,7 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{
-            Ledgers, Offered,
-            book::pending_log::{Held, PendingLog},
-            book::slice::Slice,
-        },
+        ledger::{Ledgers, Offered, book::pending_log::Held, book::slice::Slice},
         links::{Clearance, Links, Written},
         message::Message,
         tree::{ClosedSlots, Node, Slot, Tree, Vector},
@@ -351,8 +347,7 @@ impl Ledgers {
                     None => {}
                 }
             }
-            let enclosed = enclosed.into_iter().filter_map(|id| PendingLog::load(id, io.disk));
-            Clearance::RestingOnReceiver(enclosed.collect())
+            Clearance::RestingOnReceiver(self.pending.load_in_turn(enclosed, io.disk))
         });
     }
 
