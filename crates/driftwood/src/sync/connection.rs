@@ -3,6 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::io::Read;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use ureq::{Agent, Body, Proxy};
 
 use super::meter::Meter;
 use super::neighbourhood::Neighbourhood;
+use super::reuse::Reclaimer;
 use super::silence::Silence;
 use super::sources::Source;
 use crate::{Config, Error};
@@ -32,11 +34,17 @@ pub(super) struct Settings {
     tls: TlsConfig,
     proxy: Option<Proxy>,
     names: Names,
+    /// Plain HTTP after TLS has once gone unanswered, as when a firewall or a proxy takes only TLS.
+    shuns_plain_after_tls: AtomicBool,
     pub(super) silence: Silence,
 }
 
 pub(super) struct Connection<'a> {
     agent: RefCell<Agent>,
+    /// For the TCP connection under `agent`.
+    reclaimer: Reclaimer,
+    /// The last reply offered plain HTTP on that connection, and nothing has used it since.
+    may_leave_tls: Cell<bool>,
     /// For caches and plain HTTP. It shares no connection with `agent`, and never has the token.
     untrusted: Agent,
     pub(super) edge: &'a str,
@@ -76,13 +84,20 @@ impl Settings {
             tls: trusting(&config.ca_pem).ok_or_else(|| Error::Config(no_ca.into()))?,
             proxy: proxy.map_err(|advice| Error::Config(advice.into()))?,
             names: Names::default(),
+            shuns_plain_after_tls: AtomicBool::new(false),
             silence: Silence::new(config.retry.silence),
         })
     }
 
-    fn agent(&self, tls: TlsConfig, meter: &Meter) -> Agent {
+    fn agent(&self, tls: TlsConfig, meter: &Meter, reclaimer: Reclaimer) -> Agent {
+        let tcp = self.names.tcp_connector().chain(meter.clone()).chain(reclaimer);
+        let connector = tcp.chain(RustlsConnector::default());
+        Agent::with_parts(self.config(tls), connector, self.names.clone())
+    }
+
+    fn config(&self, tls: TlsConfig) -> ureq::config::Config {
         let silence = Some(self.silence.allowed());
-        let config = Agent::config_builder()
+        Agent::config_builder()
             .tls_config(tls)
             .proxy(self.proxy.clone())
             .max_redirects(0)
@@ -92,10 +107,8 @@ impl Settings {
             // TCP's handshake, then TLS's.
             .timeout_connect(silence)
             .timeout_per_read(silence)
-            .timeout_per_write(silence);
-        let connector =
-            self.names.tcp_connector().chain(meter.clone()).chain(RustlsConnector::default());
-        Agent::with_parts(config.build(), connector, self.names.clone())
+            .timeout_per_write(silence)
+            .build()
     }
 }
 
@@ -112,9 +125,12 @@ impl<'a> Connection<'a> {
         // A device has only its cluster's CA, which does not sign for a CDN. Nor need it: a cache
         // is sent no secret, and is believed no more over HTTPS than over plain HTTP.
         let any_certificate = tls_settings().disable_verification(true).build();
+        let reclaimer = Reclaimer::default();
         Self {
-            agent: RefCell::new(settings.agent(settings.tls.clone(), meter)),
-            untrusted: settings.agent(any_certificate, meter),
+            agent: RefCell::new(settings.agent(settings.tls.clone(), meter, reclaimer.clone())),
+            reclaimer,
+            may_leave_tls: Cell::new(false),
+            untrusted: settings.agent(any_certificate, meter, Reclaimer::default()),
             edge,
             settings,
             meter: meter.clone(),
@@ -167,6 +183,7 @@ impl<'a> Connection<'a> {
         let header = |name| response.headers().get(name)?.to_str().ok();
         self.revision.set(header("edges-revision").and_then(|it| it.parse().ok()).unwrap_or(0));
         self.packs_at.replace(header("packs-at").map(|url| url.trim_end_matches('/').into()));
+        self.may_leave_tls.set(header("plain-after-tls").is_some());
         let pieces = request.downloads.len() + usize::from(!request.relay.question.is_empty());
         let limit = OTHER_BYTES_MAX + pieces as u64 * PIECE_BYTES_MAX;
         // A buffer that doubled as it went would leave as much again in holes.
@@ -195,7 +212,19 @@ impl<'a> Connection<'a> {
 
     /// Closes the connection to the edge. The next request opens another.
     pub(super) fn hang_up(&self) {
-        self.agent.replace(self.settings.agent(self.settings.tls.clone(), &self.meter));
+        let Self { settings, meter, reclaimer, .. } = self;
+        self.agent.replace(settings.agent(settings.tls.clone(), meter, reclaimer.clone()));
+    }
+
+    /// Hangs up, and gives an agent for one plain request on the same TCP connection, if the edge has
+    /// offered that. It saves a round trip, and the edge a connection.
+    fn leave_tls(&self) -> Option<Agent> {
+        let settings = self.settings;
+        if !self.may_leave_tls.take() || settings.shuns_plain_after_tls.load(Relaxed) {
+            return None;
+        }
+        let tcp = self.reclaimer.reclaim(|| self.hang_up())?;
+        Some(Agent::with_parts(settings.config(settings.tls.clone()), tcp, settings.names.clone()))
     }
 
     /// The bytes of a pack from `offset` on.
@@ -205,21 +234,27 @@ impl<'a> Connection<'a> {
         id: download::PackId,
         offset: u64,
     ) -> Result<impl Read + Send + 'static, Failure> {
-        let mut request = match source {
-            Source::Cache(url) => self.untrusted.get(format!("{url}/{id}")),
-            Source::Plain => {
-                self.untrusted.get(format!("{}/v1/packs/{id}", without_tls(self.edge)))
+        let get = |agent: &Agent, url: &str| {
+            let mut request = agent.get(url);
+            if offset > 0 {
+                request = request.header(header::RANGE, format!("bytes={offset}-"));
             }
-            Source::Tls => self.agent.borrow().get(format!("{}/v1/packs/{id}", self.edge)),
+            // Or a cache could trickle its headers for ever.
+            let headers_within = (*source != Source::Tls).then_some(self.silence());
+            request.config().timeout_recv_response(headers_within).build().call()
         };
-        if offset > 0 {
-            request = request.header(header::RANGE, format!("bytes={offset}-"));
-        }
-        // Or a cache could trickle its headers for ever.
-        let headers_within = (*source != Source::Tls).then_some(self.silence());
-        let config = request.config().timeout_recv_response(headers_within);
-        let response =
-            config.build().call().map_err(|cause| Failure::Broken(self.failed(cause)))?;
+        let response = match source {
+            Source::Cache(url) => get(&self.untrusted, &format!("{url}/{id}")),
+            Source::Plain => {
+                let url = format!("{}/v1/packs/{id}", without_tls(self.edge));
+                let shun = |_| self.settings.shuns_plain_after_tls.store(true, Relaxed);
+                let reused =
+                    self.leave_tls().and_then(|agent| get(&agent, &url).map_err(shun).ok());
+                reused.map_or_else(|| get(&self.untrusted, &url), Ok)
+            }
+            Source::Tls => get(&self.agent.borrow(), &format!("{}/v1/packs/{id}", self.edge)),
+        };
+        let response = response.map_err(|cause| Failure::Broken(self.failed(cause)))?;
         match response.status() {
             StatusCode::PARTIAL_CONTENT => Ok(response.into_body().into_reader()),
             // A source that ignores the range would send again what the device has.

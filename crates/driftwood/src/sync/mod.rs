@@ -7,6 +7,7 @@ mod edges;
 mod meter;
 mod neighbourhood;
 mod packs;
+mod reuse;
 mod run;
 mod signal;
 mod silence;
