@@ -34,15 +34,7 @@ impl ConnectionLimit {
 
     /// The next connection, and its place. Others wait in the kernel's backlog.
     pub async fn admit(&self, listener: &TcpListener) -> (TcpStream, Share) {
-        let stream = match futures_util::FutureExt::now_or_never(socket::accept(listener)) {
-            Some(stream) => stream,
-            None => {
-                if crate::X[0] > 0 {
-                    sleep(Duration::from_millis(crate::X[0])).await;
-                }
-                socket::accept(listener).await
-            }
-        };
+        let stream = socket::accept(listener).await;
         let mut place = pin!(self.places.take(1));
         loop {
             match timeout(SWEEP_EVERY, &mut place).await {

@@ -38,9 +38,3 @@ pub use http::openapi;
 pub use options::ServeOptions;
 pub use server::{ServeError, Server, serve};
 pub use tls::client_acceptor;
-
-/// Switches for experiments: see journal/what-a-connection-costs.md.
-pub static X: std::sync::LazyLock<[u64; 4]> = std::sync::LazyLock::new(|| {
-    ["WAVE", "FIRST", "CURRENT", "TOOL"]
-        .map(|name| std::env::var(name).map_or(0, |it| it.parse().unwrap()))
-});

@@ -17,7 +17,7 @@ const DEFAULT_THREADS_MAX: usize = 6;
 const FULL_CONNECTIONS: usize = 64;
 
 /// Owns the threads. Drop it outside any runtime.
-pub(crate) struct NetworkThreads(Vec<Arc<Runtime>>);
+pub(crate) struct NetworkThreads(Vec<Runtime>);
 
 /// Shares out connections, and gives each a `T` that belongs to its thread.
 pub(crate) struct Dispatcher<T> {
@@ -31,22 +31,12 @@ impl NetworkThreads {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let count = count.map_or((cores - 1).clamp(1, DEFAULT_THREADS_MAX), NonZero::get);
         let start = |_| {
-            if crate::X[2] > 0 {
-                let runtime =
-                    Arc::new(runtime::Builder::new_current_thread().enable_all().build()?);
-                let own = runtime.clone();
-                thread::Builder::new()
-                    .name("network".into())
-                    .spawn(move || own.block_on(std::future::pending::<()>()))?;
-                return Ok(runtime);
-            }
             runtime::Builder::new_multi_thread()
                 .worker_threads(1)
                 .max_blocking_threads(4)
                 .thread_name("network")
                 .enable_all()
                 .build()
-                .map(Arc::new)
         };
         (0..count).map(start).collect::<io::Result<_>>().map(Self)
     }

@@ -17,9 +17,7 @@ use mimalloc::MiMalloc;
 /// It must be the allocator of the `driftwood` command.
 const SHIPPED: System = System;
 
-static IS_MEASURED: LazyLock<bool> = LazyLock::new(|| {
-    crate::fault::is_on_a_machine() && unsafe { libc::getenv(c"MI".as_ptr()).is_null() }
-});
+static IS_MEASURED: LazyLock<bool> = LazyLock::new(crate::fault::is_on_a_machine);
 
 /// For `#[global_allocator]`: the shipped one on a [`Machine`](crate::fault::Machine), and mimalloc elsewhere.
 pub struct Allocator;

@@ -55,8 +55,7 @@ impl Socket {
         while !rest.is_empty() {
             // Other systems' `sendfile` reports a partial write in another way.
             let bytes = if self.tcp().is_some() && cfg!(target_os = "linux") {
-                let burst = burst_bytes(rest.start - range.start, began.elapsed())
-                    .max(crate::X[1] as u32 * 1024);
+                let burst = burst_bytes(rest.start - range.start, began.elapsed());
                 self.send_burst(file, &rest, burst, large_bursts, sent).await?
             } else {
                 let mut chunk = vec![0; COPY_BYTES.min(rest.end - rest.start) as usize];

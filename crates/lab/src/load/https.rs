@@ -143,10 +143,7 @@ impl Https {
         let socket = patience.open(host).await?;
         let name = host.rsplit_once(':').map_or(&**host, |(name, _)| name.trim_matches(['[', ']']));
         let name = ServerName::try_from(name.to_owned()).map_err(broken)?;
-        let socket = BufReader::with_capacity(
-            READ_BYTES,
-            Corked { socket, held: Vec::new(), is_on: driftwood_edge::X[3] >> edge & 4 == 4 },
-        );
+        let socket = BufReader::with_capacity(READ_BYTES, socket);
         let stream = patience.within(self.tls.connect(name, socket)).await?;
         Connection::over(stream, |tls| Box::new(tls.into_inner().0.into_inner()), host, patience)
             .await
@@ -334,58 +331,5 @@ impl Patience {
             done = step => done.map_err(broken),
             () = self.link.silent_for(self.silence) => Err(CallError::Silence),
         }
-    }
-}
-
-use std::{
-    pin::Pin,
-    task::{Context, Poll, ready},
-};
-struct Corked<S> {
-    socket: S,
-    held: Vec<u8>,
-    is_on: bool,
-}
-impl<S: Stream> tokio::io::AsyncRead for Corked<S> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context,
-        b: &mut tokio::io::ReadBuf,
-    ) -> Poll<std::io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(cx, b)
-    }
-}
-impl<S: Stream> tokio::io::AsyncWrite for Corked<S> {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context,
-        b: &[u8],
-    ) -> Poll<std::io::Result<usize>> {
-        self.poll_write_vectored(cx, &[std::io::IoSlice::new(b)])
-    }
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context,
-        b: &[std::io::IoSlice],
-    ) -> Poll<std::io::Result<usize>> {
-        let this = &mut *self;
-        let length: usize = b.iter().map(|it| it.len()).sum();
-        if this.is_on && length < 100 {
-            this.is_on = false;
-            b.iter().for_each(|it| this.held.extend_from_slice(it));
-            return Poll::Ready(Ok(length));
-        }
-        let all = [&[std::io::IoSlice::new(&this.held)], b].concat();
-        let sent = ready!(Pin::new(&mut this.socket).poll_write_vectored(cx, &all))?;
-        Poll::Ready(Ok(sent - std::mem::take(&mut this.held).len()))
-    }
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<std::io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
-    }
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<std::io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
     }
 }

@@ -121,7 +121,6 @@ impl<'a, Take: FnMut(&mut Fetch, &[u8]) -> Result<bool, Wrong>> Transfer<'a, Tak
             attempt.reconnect(run, self.tls).await?;
             &mut *self.tls
         } else if source == Source::Plain
-            && driftwood_edge::X[3] >> attempt.edge & 1 == 1
             && let Some(connection) = self.tls.leave_tls().await
         {
             plain.insert(connection)
