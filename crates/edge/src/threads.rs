@@ -1,15 +1,21 @@
 //! The threads that serve clients. A connection stays on one, and a thread is used only once those
 //! before it are full, so an edge with little to do wakes a single one.
 //!
-//! Each has a runtime of its own. One runtime with many threads wakes a second for nearly every
-//! event (`journal/network-threads.md`).
+//! Each has a single-threaded runtime of its own. One runtime with many threads wakes a second for
+//! nearly every event (`journal/network-threads.md`).
 
-use std::{io, num::NonZero, sync::Arc, thread};
+use std::{
+    io,
+    num::NonZero,
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
 
 use tokio::{
     net::TcpStream,
-    runtime::{self, Handle, Runtime},
+    runtime::{self, Handle},
 };
+use tokio_util::sync::CancellationToken;
 
 /// More than the core's one thread can keep busy.
 const DEFAULT_THREADS_MAX: usize = 6;
@@ -17,7 +23,15 @@ const DEFAULT_THREADS_MAX: usize = 6;
 const FULL_CONNECTIONS: usize = 64;
 
 /// Owns the threads. Drop it outside any runtime.
-pub(crate) struct NetworkThreads(Vec<Runtime>);
+pub(crate) struct NetworkThreads(Vec<NetworkThread>);
+
+/// Dropping it ends its tasks, and waits for that.
+struct NetworkThread {
+    runtime: Handle,
+    stop: CancellationToken,
+    /// Taken only by `drop`.
+    thread: Option<JoinHandle<()>>,
+}
 
 /// Shares out connections, and gives each a `T` that belongs to its thread.
 pub(crate) struct Dispatcher<T> {
@@ -30,26 +44,41 @@ impl NetworkThreads {
     pub fn start(count: Option<NonZero<usize>>) -> io::Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let count = count.map_or((cores - 1).clamp(1, DEFAULT_THREADS_MAX), NonZero::get);
-        let start = |_| {
-            runtime::Builder::new_multi_thread()
-                .worker_threads(1)
-                .max_blocking_threads(4)
-                .thread_name("network")
-                .enable_all()
-                .build()
-        };
-        (0..count).map(start).collect::<io::Result<_>>().map(Self)
+        (0..count).map(|_| NetworkThread::start()).collect::<io::Result<_>>().map(Self)
     }
 
     /// The one that also accepts connections, and runs the links and everything else.
-    pub fn first(&self) -> &Runtime {
-        &self.0[0]
+    pub fn first(&self) -> &Handle {
+        &self.0[0].runtime
     }
 
     /// Calls `make` once for each thread.
     pub fn dispatcher<T>(&self, make: impl Fn() -> T) -> Dispatcher<T> {
-        let threads = self.0.iter().map(|runtime| (runtime.handle().clone(), Arc::new(make())));
+        let threads = self.0.iter().map(|thread| (thread.runtime.clone(), Arc::new(make())));
         Dispatcher { threads: threads.collect() }
+    }
+}
+
+impl NetworkThread {
+    fn start() -> io::Result<Self> {
+        let runtime = runtime::Builder::new_current_thread()
+            .max_blocking_threads(4)
+            .thread_name("network")
+            .enable_all()
+            .build()?;
+        let (handle, stop) = (runtime.handle().clone(), CancellationToken::new());
+        let stopped = stop.clone().cancelled_owned();
+        let thread = thread::Builder::new()
+            .name("network".into())
+            .spawn(move || runtime.block_on(stopped))?;
+        Ok(Self { runtime: handle, stop, thread: Some(thread) })
+    }
+}
+
+impl Drop for NetworkThread {
+    fn drop(&mut self) {
+        self.stop.cancel();
+        drop(self.thread.take().map(JoinHandle::join));
     }
 }
 

@@ -150,7 +150,7 @@ impl Server {
             foundings_path,
             awaiting_rules: Some(awaiting_rules),
         };
-        let outbox = Outbox::new(links.clone(), runtime.handle().clone());
+        let outbox = Outbox::new(links.clone(), runtime.clone());
         let driver = Driver::open(identity, store, events, outbox, packs, service.metrics.clone())?;
         // Only now, so that a folder which is refused is left as it was.
         if options.cluster.is_none() {
