@@ -1,5 +1,7 @@
 # What the network's threads do for a return
 
+**Partly overturned** by [what-a-connection-costs.md](what-a-connection-costs.md): fewer sleeps gain little, and a pack now uses its sync's connection.
+
 They took 46% of an edge's CPU in `storm.toml`. All figures are ours, from a machine that was crowded with builds.
 
 ## Counting first

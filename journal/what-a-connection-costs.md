@@ -47,3 +47,29 @@ One run for each figure.
 | `storm.toml` at 22 a second, on each of three edges | 2,600 to 2,900 | 3,300 to 4,000 | 31 |
 
 The load tool took 3.1 ms a return. Reading sockets was 37% of that, mostly the sender's TCP and its timers, which loopback runs on the reader's time. We take those to be BBR's pacing. The rest was flat, and we changed none of it.
+
+## Tried in the program
+
+The commit "Try accepting in waves, larger first bursts, and other switches" has them all. Each figure is one run. Edge 0 cost about 3% more than edge 1 in these runs, so we give both places.
+All but the first row have the first on both sides.
+
+| Change | Network's CPU, with the change on edge 0 | On edge 1 | |
+|---|---|---|---|
+| **The pack on the sync's connection** | -1.1%, -0.7% | -6.4%, -6.8% | Kept |
+| **A single-threaded runtime,** for a work-stealing one with one worker | -1.3% | -5.7%, -5.0% | Kept |
+| Accepting connections every 10 ms | -6.5% | -7.2% | Not kept: it adds up to 10 ms to each wait |
+| Bursts of 2 MB from the first byte | -9.4% | -11.8% | Not kept: slow links would take the whole budget of 32 MB. We think that it mostly moves TCP's work to the reader's process |
+| The handshake's end and the request in one write | | 0% | Not kept |
+| mimalloc for Rust, with huge pages | -3.9% | -8.1% | Not kept, though the core's thread also gained 13% and 9%: peak memory rose by 30 MB or more, and is already over its target |
+| The same without huge pages | +0.7%, +2.3% | -6.0% | Not kept: about 3% of all CPU, for about 8 MB |
+
+**The two that we kept take about 7% off the network's threads, which is 4% of a return. The goal was 50%.** We did not time the two together.
+
+## The pack on the sync's connection
+
+The device sends its plain `GET` where its next TLS record would be. Context switches did not fall, and we had expected 8 to 10% of the thread. The larger gain is the phone's round trip.
+On `mobile.toml` with `--scale 0.12 --stretch 0.25`, one run each, the median waits fell by 98 ms for first and fourth returns, and by 188 ms on a train. The old side was `b61d631c`, so other changes lie between.
+The busiest edge held 176 MB with its sockets, against 173.
+
+The edge could send the pack unasked, and save one more round trip. We did not build that: a firewall that resets on bytes which are not TLS would then destroy the reply too. As it is, the reply has
+arrived before anything unusual is sent, and a device that meets such a firewall goes back to a second connection. We tested that with a relay, and with no real firewall.
