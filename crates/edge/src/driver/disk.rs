@@ -57,10 +57,15 @@ impl Disk {
         if now - self.counted_from >= Duration::from_secs(1) {
             (self.commits, self.counted_from) = (0, now);
         }
-        match now < self.busy_until {
+        match self.is_busy(now) {
             true => self.store.set_busy(true),
             false => self.checkpoint(),
         }
+    }
+
+    /// Whether commits have lately come many times a second.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        now < self.busy_until
     }
 
     /// Has the next commit leave everything in the database, unless nothing can be written.

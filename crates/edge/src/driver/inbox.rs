@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 
 use super::{
     Committed, Priority, Replies,
+    background::is_background,
     pace::FULL_GROUP_SYNCS,
     queue::{Lane, Receiver, Sender, Urgency, queue},
 };
@@ -242,6 +243,9 @@ impl Inbox {
     fn route(&self, event: &Event) -> (Lane, Urgency) {
         let now_if = |is_urgent| if is_urgent { Urgency::Now } else { Urgency::CanWait };
         match event {
+            Event::Message(_, message, label, _) if is_background(message, *label) => {
+                (Lane::Bulk, Urgency::Background)
+            }
             Event::Message(_, _, label, _) => {
                 let lane = if label.is_batches { Lane::Bulk } else { Lane::Other };
                 (lane, now_if(label.priority > Priority::NONE))

@@ -4,6 +4,7 @@
 //! output and serves reads. So nothing is shown, acknowledged or gossiped before it is on disk.
 //! Cost: one fsync for a turn that writes. [`pace`] makes turns few.
 
+mod background;
 mod backlog;
 mod committed;
 mod disk;
@@ -23,6 +24,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use background::{Postponed, SLACK, is_background, is_bulk};
 use backlog::{Backlog, Queued};
 pub(crate) use committed::{Committed, weight_bytes};
 use disk::Disk;
@@ -74,6 +76,7 @@ struct Shell {
     linger: Duration,
     hurry: Hurry,
     outbox: Outbox,
+    postponed: Postponed<Letter>,
     packs: Arc<Packs>,
     repliers: BTreeMap<RequestId, Replier>,
     next_request: RequestId,
@@ -109,6 +112,7 @@ impl Driver {
             linger: Duration::ZERO,
             hurry: Hurry::default(),
             outbox,
+            postponed: Postponed::new(),
             packs,
             repliers: BTreeMap::new(),
             next_request: RequestId(0),
@@ -155,6 +159,7 @@ impl Driver {
                     drop(self.edge);
                     // The next core will not know these, and the disk may be full.
                     self.shell.packs.clear();
+                    self.shell.postponed = Postponed::new();
                     self.shell.fail_requests(&error, first_request);
                     // Opening the core again might not meet the same record.
                     if let StoreError::Damaged(_) = error {
@@ -222,12 +227,20 @@ impl Driver {
         if !self.shell.backlog.is_empty() || self.shell.is_indexing {
             return Duration::ZERO;
         }
-        self.shell.events.queue.pause(self.shell.pace.pause(Instant::now()));
+        let Shell { events, pace, disk, repliers, postponed, .. } = &self.shell;
+        let began = Instant::now();
+        let may_doze =
+            disk.is_busy(began) && repliers.is_empty() && self.shell.now() < self.edge.next_timer();
+        events.queue.pause(pace.pause(began));
         if self.shell.backlog.is_gathering() {
             return Duration::ZERO;
         }
+        if may_doze {
+            events.queue.doze(SLACK.saturating_sub(began.elapsed()));
+        }
+        let letters_due = postponed.next_due().map_or(Duration::MAX, |at| at - Instant::now());
         let due_ms = self.edge.next_timer().saturating_sub(self.shell.now());
-        Duration::from_millis(due_ms).min(Outage::PROBE_EVERY)
+        Duration::from_millis(due_ms).min(letters_due).min(Outage::PROBE_EVERY)
     }
 
     fn handle(&mut self, event: Event, _share: Option<Share>) -> ControlFlow<()> {
@@ -236,6 +249,7 @@ impl Driver {
             Event::Message(from, message, label, arrived) => {
                 self.edge.note_delay(shell.now(), arrived.elapsed().as_millis() as Millis);
                 shell.hurry.note_message(from, label.priority);
+                shell.hurry.bulk_senders.extend(is_bulk(&message).then_some(from));
                 self.edge.handle_message(shell.now(), &mut shell.disk, from, message);
             }
             Event::Request(request, replier, arrived) => {
@@ -310,14 +324,20 @@ impl Shell {
     /// Hands a turn's output to the network in one task. Piece by piece, each would wake the
     /// network's thread, and two messages for one edge would go in two packets.
     fn release(&mut self, outputs: Vec<Output>) {
-        let (mut letters, mut replies) = (Vec::new(), Vec::new());
+        let (now, mut replies) = (Instant::now(), Vec::new());
         for output in outputs {
             match output {
                 Output::Pack { id, bytes } => self.packs.keep(id, &bytes),
-                Output::Send { to, message, is_batches, is_awaited } => {
+                Output::Send { to, message, is_batches, is_awaited, is_bookkeeping } => {
                     let own = if is_awaited { Priority::ROUND_TRIP } else { Priority::NONE };
                     let label = Label { is_batches, priority: self.hurry.priority_to(to).max(own) };
-                    letters.extend(self.outbox.address(to, message, label));
+                    let can_wait = is_bookkeeping
+                        && is_background(&message, label)
+                        && self.disk.is_busy(now)
+                        && !self.hurry.bulk_senders.contains(&to);
+                    if let Some(letter) = self.outbox.address(to, message, label) {
+                        self.postponed.push(to, letter, if can_wait { now + SLACK } else { now });
+                    }
                 }
                 Output::Reply { id, response } => {
                     let Some(replier) = self.repliers.remove(&id) else { continue };
@@ -333,6 +353,7 @@ impl Shell {
                 }
             }
         }
+        let letters = self.postponed.take_due(now);
         if !letters.is_empty() || !replies.is_empty() {
             self.outbox.runtime().spawn(async move {
                 letters.into_iter().for_each(Letter::post);

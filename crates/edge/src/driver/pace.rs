@@ -6,10 +6,10 @@
 //! a loop cannot wait, so its request starts a turn at once, here and at the edges that it waits for.
 //!
 //! Invariant: pacing delays an event by at most [`GAP`], and a lone one not at all. Only a disk that
-//! is very slow makes a turn [`linger`] besides.
+//! is very slow makes a turn [`linger`] besides. [Background](super::background) work waits longer.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -76,6 +76,8 @@ impl Priority {
 pub(super) struct Hurry {
     to_all: Priority,
     to_each: BTreeMap<EdgeId, Priority>,
+    /// The peers that have sent a long message, and may have more that waits for the answer.
+    pub bulk_senders: BTreeSet<EdgeId>,
 }
 
 impl Hurry {

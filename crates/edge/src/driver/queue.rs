@@ -21,6 +21,8 @@ pub(super) enum Lane {
 /// What a sleeping receiver is woken by.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Urgency {
+    /// As the next, but not while it dozes.
+    Background,
     /// Only if it has nothing else to wait for.
     CanWait,
     /// Also if it is pausing.
@@ -45,12 +47,24 @@ struct State<T> {
     is_urgent: bool,
     /// The receiver sleeps until any event comes.
     is_idle: bool,
+    /// An event that is not background has come since the lanes were last empty.
+    has_foreground: bool,
+    /// The receiver sleeps until such an event comes.
+    is_dozing: bool,
     is_closed: bool,
 }
 
 pub(super) fn queue<T>() -> (Sender<T>, Receiver<T>) {
     let lanes = Default::default();
-    let state = State { lanes, next_lane: 0, is_urgent: false, is_idle: false, is_closed: false };
+    let state = State {
+        lanes,
+        next_lane: 0,
+        is_urgent: false,
+        is_idle: false,
+        has_foreground: false,
+        is_dozing: false,
+        is_closed: false,
+    };
     let shared = Arc::new(Shared { state: Mutex::new(state), changed: Condvar::new() });
     (Sender(shared.clone()), Receiver(shared))
 }
@@ -63,7 +77,9 @@ impl<T> Sender<T> {
         }
         state.lanes[lane as usize].push_back(event);
         state.is_urgent |= urgency == Urgency::Now;
-        let wakes = std::mem::take(&mut state.is_idle) || urgency == Urgency::Now;
+        state.has_foreground |= urgency != Urgency::Background;
+        let ends_doze = state.has_foreground && std::mem::take(&mut state.is_dozing);
+        let wakes = std::mem::take(&mut state.is_idle) || ends_doze || urgency == Urgency::Now;
         drop(state);
         if wakes {
             self.0.changed.notify_one();
@@ -76,6 +92,15 @@ impl<T> Receiver<T> {
     pub fn pause(&self, length: Duration) {
         let waited = self.0.changed.wait_timeout_while(self.0.lock(), length, |it| !it.is_urgent);
         waited.expect(NO_PANIC).0.is_urgent = false;
+    }
+
+    /// Lets background events pile up for this long, or until any other is waiting.
+    pub fn doze(&self, length: Duration) {
+        let waited = self.0.changed.wait_timeout_while(self.0.lock(), length, |state| {
+            state.is_dozing = !state.has_foreground;
+            state.is_dozing
+        });
+        waited.expect(NO_PANIC).0.is_dozing = false;
     }
 
     /// The next event, if one comes within `wait`.
@@ -91,7 +116,9 @@ impl<T> Receiver<T> {
             state.next_lane = 1 - lane;
             state.lanes[lane].pop_front()
         };
-        take().or_else(take)
+        let event = take().or_else(take);
+        state.has_foreground &= !state.lanes.iter().all(VecDeque::is_empty);
+        event
     }
 }
 
@@ -139,6 +166,22 @@ mod tests {
             receiver.pause(FOR_EVER);
             assert_eq!(receiver.next(Duration::ZERO), Some(2));
         });
+    }
+
+    #[test]
+    fn only_an_event_that_is_not_background_ends_a_doze() {
+        let (sender, receiver) = queue();
+        for _ in 0..2 {
+            let (began, length) = (std::time::Instant::now(), Duration::from_millis(5));
+            sender.send(1, Lane::Bulk, Urgency::Background);
+            receiver.doze(length);
+            assert!(began.elapsed() >= length);
+            thread::scope(|scope| {
+                scope.spawn(|| sender.send(2, Lane::Bulk, Urgency::CanWait));
+                receiver.doze(FOR_EVER);
+            });
+            assert_eq!(Vec::from_iter(from_fn(|| receiver.next(Duration::ZERO))), [1, 2]);
+        }
     }
 
     #[test]

@@ -405,6 +405,16 @@ impl Message {
         }
     }
 
+    /// Whether it only asks or tells who has which batches.
+    pub fn is_bookkeeping(&self) -> bool {
+        let is_name = |it: &_| matches!(it, Offered::Id(_) | Offered::Held(_));
+        match self {
+            Self::Offer(_, offers) => offers.iter().all(is_name),
+            Self::Have(..) => !self.is_awaited(),
+            _ => false,
+        }
+    }
+
     pub fn is_batches(&self) -> bool {
         matches!(self, Self::Offer(..) | Self::Have(..) | Self::Marks(..))
             || matches!(self, Self::KeepTotals(..) | Self::KeepBounds(..) | Self::TotalsKept(_))

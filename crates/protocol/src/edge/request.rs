@@ -200,6 +200,8 @@ pub enum Output {
         is_batches: bool,
         /// Whether a client waits for it or its answer, so that it should not wait for company.
         is_awaited: bool,
+        /// Whether it only asks or tells who has which batches.
+        is_bookkeeping: bool,
     },
     /// Answer a request.
     Reply {

@@ -304,6 +304,7 @@ impl Links {
         };
         let is_batches = message.is_batches() || resting.iter().any(|it| !it.enclosed.is_empty());
         let is_awaited = message.is_awaited() || self.pressed.contains(&to);
+        let is_bookkeeping = message.is_bookkeeping();
         let window = &mut self.peers.entry(to).or_default().window;
         let places = window.places();
         let (run, era, features) = (self.run, self.era, wire::features());
@@ -312,7 +313,13 @@ impl Links {
             Some(topic) if bytes.len() > whole_bytes => self.parcels.park(to, topic, bytes),
             _ => {
                 window.note_sent(bytes.len(), self.piece_bytes, now);
-                self.outputs.push(Output::Send { to, message: bytes, is_batches, is_awaited });
+                self.outputs.push(Output::Send {
+                    to,
+                    message: bytes,
+                    is_batches,
+                    is_awaited,
+                    is_bookkeeping,
+                });
             }
         }
     }

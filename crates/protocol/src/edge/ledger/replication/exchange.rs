@@ -177,6 +177,8 @@ impl Ledgers {
                 let is_answered = matches!(offer, Offered::Inquiry(_))
                     && self.books.get(&batch.id.ledger).is_some_and(Book::is_publishing);
                 let totals = is_answered.then(|| {
+                    // The totals wait at the barrier for what both mates have to say.
+                    self.books[&batch.id.ledger].mates.iter().for_each(|&it| io.links.press(it));
                     let under_seal = self.runs_under_seal(batch.id, &updates, &mut tree.cells);
                     in_doubt = self.runs_in_doubt(batch.id, &under_seal);
                     let slots = self.reflect(batch.id, &updates, tree);
