@@ -113,6 +113,11 @@ impl RedoLog {
         Ok(true)
     }
 
+    /// Whether it has room for only a few more records.
+    pub(crate) fn is_nearly_full(&self) -> bool {
+        self.end > FILE_BYTES_MAX - FILE_BYTES_MAX / 16
+    }
+
     fn write_record(&mut self) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,

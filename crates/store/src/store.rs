@@ -186,6 +186,11 @@ impl Store {
         !self.logged.is_empty()
     }
 
+    /// Whether the database must soon take over the redo log. What is deleted before then never reaches it.
+    pub fn is_log_nearly_full(&self) -> bool {
+        self.redo.is_nearly_full()
+    }
+
     /// Whether the next commit has anything to sync.
     pub fn has_written(&self) -> bool {
         self.transaction.wrote

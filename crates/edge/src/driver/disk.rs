@@ -75,6 +75,10 @@ impl Disk {
         }
     }
 
+    pub fn is_log_nearly_full(&self) -> bool {
+        self.store.is_log_nearly_full()
+    }
+
     pub fn has_written(&self) -> bool {
         self.store.has_written()
     }

@@ -84,6 +84,8 @@ struct Shell {
     feeds: BTreeMap<feed::Streamed, Feed>,
     /// Whether a sliced view was being indexed for a read in the last turn.
     is_indexing: bool,
+    /// Whether the redo log was nearly full when the last turn began.
+    was_log_full: bool,
     started: Instant,
     metrics: Arc<Metrics>,
 }
@@ -119,6 +121,7 @@ impl Driver {
             reads: Vec::new(),
             feeds: BTreeMap::new(),
             is_indexing: false,
+            was_log_full: false,
             started: Instant::now(),
             metrics,
         };
@@ -200,6 +203,7 @@ impl Driver {
         let mut next = self.shell.events.queue.next(self.rest());
         let (began, mut count) = (Instant::now(), 0);
         self.shell.disk.begin_turn(began);
+        self.empty_full_log();
         while let Some((event, share)) = next {
             if self.handle(event, share).is_break() {
                 return (began, ControlFlow::Break(()));
@@ -220,6 +224,18 @@ impl Driver {
         }
         metrics.group_events.observe(count.into());
         (began, ControlFlow::Continue(()))
+    }
+
+    /// Most of a full redo log is batches that have been folded. One turn erases those, and in the
+    /// next the database takes over the rest.
+    fn empty_full_log(&mut self) {
+        let is_full = self.shell.disk.is_log_nearly_full();
+        let was_full = std::mem::replace(&mut self.shell.was_log_full, is_full);
+        match (is_full, was_full) {
+            (true, false) => self.edge.erase_folded(),
+            (true, true) => self.shell.disk.checkpoint(),
+            (false, _) => {}
+        }
     }
 
     /// Pauses as the pace asks, and says how much longer the core may sleep if no event comes.

@@ -48,6 +48,11 @@ impl Edge {
         messages.chain(changed).chain(packs).chain(replies).collect()
     }
 
+    /// Has the next flush erase the batches that have been folded, which otherwise wait for seconds.
+    pub fn erase_folded(&mut self) {
+        self.state.ledgers.hasten_checkpoints();
+    }
+
     /// When to [`flush`](Self::flush) next, if nothing arrives before then.
     pub fn next_timer(&self) -> Millis {
         self.next_timer

@@ -641,6 +641,10 @@ impl Ledgers {
         (self.pending.len(), self.pending.lone_count())
     }
 
+    pub fn hasten_checkpoints(&mut self) {
+        self.books.values_mut().for_each(Book::hasten_checkpoint);
+    }
+
     pub fn has_deadlines(&self) -> bool {
         self.pending.len() > 0
     }

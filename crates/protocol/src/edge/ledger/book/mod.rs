@@ -610,6 +610,11 @@ impl Book {
         self.unsaved.due = Some(at);
     }
 
+    /// Makes the checkpoint due now, if one is planned.
+    pub fn hasten_checkpoint(&mut self) {
+        self.unsaved.due = self.unsaved.due.and(Some(0));
+    }
+
     pub fn is_checkpoint_due(&self, now: Millis) -> bool {
         self.unsaved.due.is_some_and(|due| due <= now) || self.unsaved.batches.len() >= 500
     }
