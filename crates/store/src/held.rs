@@ -1,14 +1,19 @@
 //! Writes that wait in memory: for a disk that has no room for them, or behind the redo log.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use driftwood_protocol::Storage;
+use smallvec::SmallVec;
 
 use crate::database::Visit;
 
 /// Each key's new value; `None` deletes it.
 #[derive(Default)]
-pub struct Held(BTreeMap<Vec<u8>, Option<Vec<u8>>>);
+pub struct Held(BTreeMap<Key, Option<Vec<u8>>>);
+
+/// A batch's key fits inline, so a search does not wait on memory for each key that it passes.
+type Key = SmallVec<[u8; 56]>;
 
 struct Over<'a> {
     held: &'a mut Held,
@@ -36,7 +41,7 @@ impl Held {
     }
 
     pub(crate) fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.0.insert(key.to_vec(), value.map(<[u8]>::to_vec));
+        self.0.insert(Key::from_slice(key), value.map(<[u8]>::to_vec));
     }
 
     pub(crate) fn extend(&mut self, later: Self) {
@@ -45,7 +50,7 @@ impl Held {
 
     /// Visits the entries under `prefix` that `below` visits, as these writes leave them.
     pub(crate) fn scan_over(&self, prefix: &[u8], visit: Visit, below: impl FnOnce(Visit)) {
-        let from_prefix = self.0.range(prefix.to_vec()..);
+        let from_prefix = self.0.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
         let mut written = from_prefix
             .take_while(|(key, _)| key.starts_with(prefix))
             .filter_map(|(key, value)| Some((key.as_slice(), value.as_deref()?)))
