@@ -24,6 +24,8 @@ const PAGE_RUNS: usize = 128;
 #[derive(Default)]
 pub(super) struct RemovedDots {
     all: DotSet,
+    /// The tick at which the last of them was added.
+    pub last_tick: u64,
     /// The whole set as it was at some tick.
     encoded: OnceCell<(u64, Bytes)>,
     log: VecDeque<(u64, DotRun)>,
@@ -41,7 +43,10 @@ impl RemovedDots {
     /// Adds removed dots at `tick`, and returns those that are new.
     pub fn merge(&mut self, dead: &DotSet, tick: u64) -> DotSet {
         let died = dead.difference(&self.all);
-        self.all.merge(&died);
+        if !self.all.merge(&died) {
+            return died;
+        }
+        self.last_tick = tick;
         self.log.extend(died.runs().map(|run| (tick, run)));
         if self
             .encoded

@@ -32,6 +32,8 @@ pub(super) struct Tail {
     /// Absent if the records did not fit in one piece.
     body: Option<SharedRecords>,
     later: Section,
+    /// Those of the piece, if it has a body. Most changes are of counts, and remove none.
+    removed_dots: Vec<Bytes>,
     idle_rounds: u32,
 }
 
@@ -41,13 +43,21 @@ impl Tail {
         // With its position from the start, a long frontier would be told by its digest.
         let mut request = Request::first(edition, cursor, Request::PIECE_BYTES);
         request.cursor.position = Some(*position);
-        Self { request, piece: None, body: None, later: Section::default(), idle_rounds: 0 }
+        Self {
+            request,
+            piece: None,
+            body: None,
+            later: Section::default(),
+            removed_dots: Vec::new(),
+            idle_rounds: 0,
+        }
     }
 
     pub fn on_round(&mut self) {
         self.idle_rounds += 1;
         if self.idle_rounds > IDLE_ROUNDS_MAX {
             (self.piece, self.body, self.later, self.idle_rounds) = Default::default();
+            self.removed_dots = Vec::new();
         }
     }
 
@@ -75,8 +85,11 @@ impl Tail {
         let kept = self.body.take().zip(last);
         let needs = Needs::new(feed, run, replica.catalog().seen(), &self.request)?;
         let budget_bytes = Request::PIECE_BYTES as usize;
-        let (removed_dots, None) = needs.removed_dots(budget_bytes) else { return None };
-        let mut writer = Writer::new(removed_dots);
+        if kept.as_ref().is_none_or(|&(_, last)| last < feed.removed_dots.last_tick) {
+            let (removed_dots, None) = needs.removed_dots(budget_bytes) else { return None };
+            self.removed_dots = removed_dots;
+        }
+        let mut writer = Writer::new(self.removed_dots.clone());
         let room_bytes = budget_bytes.saturating_sub(writer.bytes());
 
         let body = kept.and_then(|(body, last)| {
