@@ -64,7 +64,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [baseline](baseline.md), [comparing](comparing.md): what we measure against
 - [counting](counting.md), [commits](commits.md), [counting-less](counting-less.md), [counting-in-cold-memory](counting-in-cold-memory.md), [write-path](write-path.md): the upload, and the shell
 - [what-the-return-gained](what-the-return-gained.md): the return against the release, and where its CPU still goes
-- [turns-of-a-return](turns-of-a-return.md): the turns, commits and stalls of the core, and designs that would save some
+- [turns-of-a-return](turns-of-a-return.md): the turns, commits and stalls of the core, and letting background work ride with other work
 - [redo-log](redo-log.md): a log in front of SQLite, and one wait for a group of syncs in place of three
 - [download-bytes](download-bytes.md), [packs](packs.md), [shared-segments](shared-segments.md), [view-or-inputs](view-or-inputs.md): the download
 - [phone](phone.md): a real phone's time, memory and disk

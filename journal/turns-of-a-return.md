@@ -44,18 +44,32 @@ A turn with nothing to do takes 80 µs at the median, in cold memory. In `churn.
 
 Packs and such commits each held the storm's edges for about 0.5% of the time. A return needs two edges, so that is enough to set its p99.
 
-## Designs, not built
+## What was built
 
-Their gains are estimates. Together they might save a quarter of the thread, and not the half that is wanted.
+**The aim was to halve the thread's time, and we missed it.** The four changes were timed only together, so the last column is what each aims at in the profile above, and not a measured gain.
 
-| Design | Why |
+| Change | Aims at |
 |---|---|
-| Batches' messages without priority do not wake a busy edge, and its timers get 50 ms of slack | The last two rows above: a fifth of the turns, and 7% of the commits. |
-| Questions and receipts that no client awaits ride with the next packet to their peer, within 50 ms | About 4 packets a return in place of 7, at low rates. A roamer's totals wait for those receipts, so its keeper must then press both mates. A backlog's receipts must not wait. |
-| Books are checkpointed by bytes, and just before the database takes over the log | Up to five seconds of folded batches now wait in memory, and are then written to SQLite only to be deleted. |
-| The store's held writes keep their keys inline | Moving a commit's writes behind the log is 2% of the thread, nearly all of it searching. |
-| A witness in memory takes one system call, and not four | 1%. |
-| Packs are encoded and written on another thread, from a copy of their records | The longest stalls. |
+| On a busy edge, batches' messages without priority start no turn, and questions and receipts ride with the next packet to their peer (`driver/background.rs`). A roamer's totals wait for those receipts, so its keeper presses both mates. | A fifth of the turns, 7% of the commits, and at low rates perhaps three packets in seven. |
+| Folded batches are erased just before the database takes over the log. Up to five seconds of them were written to SQLite only to be deleted. | Part of 4% of the thread, and the suspected stall. |
+| The store's held writes keep their keys inline. | Part of 3%. |
+| A pack's tail encodes its removed dots only when some have died. | 1%. |
+
+The storm at 110 a second, with and without them, alternately on seeds 8821 to 8823. The machine's load average fell from 260 to 20 meanwhile. Our own limit of 50 s ended the first old run. Every answer of the others was right.
+
+| | Per CPU-second | Wait p50, ms | p99, ms | Cap lag p99, ms | Memory, MB |
+|---|---|---|---|---|---|
+| Old | -, 151, 162 | -, 27, 26 | -, 274, 119 | -, 1,404, 1,456 | -, 137, 137 |
+| New | 158, 161, 169 | 36, 20, 22 | 716, 223, 185 | 1,370, 1,285, 1,485 | 142, 137, 136 |
+
+That is 4 to 7% of the whole edge, and like runs differ by more. We had guessed a quarter of the thread, which is 14% of the edge. Higher rates and `churn.toml` were not timed.
+**The price:** a third copy is stored up to 50 ms later, and totals wait longer at the barrier. What that adds to cap lag in a tree of several levels was not measured, and the simulator does not run the driver.
+
+## Not built
+
+- Packs encoded and written on another thread, from a copy of their records. They are the longest stalls, and the largest cost of `churn.toml`.
+- Books checkpointed by bytes, so that fewer folded batches wait in memory behind the log.
+- One system call for the witness, and not four: 1%.
 
 ## Rejected
 
