@@ -83,6 +83,11 @@ impl Disk {
         &self.contents
     }
 
+    /// Reads it for a check, which meets no damage and changes nothing.
+    pub fn peek(&self) -> impl Storage {
+        Peek(&self.data)
+    }
+
     /// How far the open transaction has come, for [`Self::written_since`].
     pub fn position(&self) -> usize {
         self.undo.len()
@@ -137,6 +142,35 @@ impl Disk {
     fn overwrite(&mut self, key: &[u8]) {
         self.written.add(key);
         self.undo.push((key.to_vec(), self.data.0.remove(key)));
+    }
+}
+
+struct Peek<'a>(&'a MemoryStorage);
+
+impl Storage for Peek<'_> {
+    fn get(&mut self, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.0.get(key).cloned()
+    }
+
+    fn scan(&mut self, prefix: &[u8], visit: &mut dyn FnMut(&[u8], &[u8])) {
+        let entries = self.0.0.range(prefix.to_vec()..);
+        entries.take_while(|(key, _)| key.starts_with(prefix)).for_each(|(k, v)| visit(k, v));
+    }
+
+    fn put(&mut self, _: &[u8], _: &[u8]) {
+        panic!("a check wrote to the disk");
+    }
+
+    fn delete(&mut self, _: &[u8]) {
+        panic!("a check wrote to the disk");
+    }
+
+    fn delete_prefix(&mut self, _: &[u8]) {
+        panic!("a check wrote to the disk");
+    }
+
+    fn report_damage(&mut self, what: &'static str) {
+        panic!("the stored {what} is called damaged on a sound disk");
     }
 }
 

@@ -334,6 +334,11 @@ impl World {
         if self.mix.replace_after_s.is_some() {
             charter.settings.set_replace_after_s(self.mix.replace_after_s);
         }
+        // Few writers are played, so only a tiny cache of marks has them evicted under every fault.
+        let tuning = driftwood_protocol::Tuning {
+            cached_marks: [0, 4, 12][usize::from(id.0) % 3],
+            ..tuning
+        };
         match Edge::open_tuned(app, charter, id, start, tuning, &mut node.disk, clock) {
             Ok(mut edge) => {
                 edge.set_relay_keys(&RelayKeys::new(["the cluster's secret"]));

@@ -238,8 +238,12 @@ impl World {
             }
             if let (Some(stamp), Effect::Adds(_, added)) = (claim.stamp(), claim.effect)
                 && (matches!(self.excuse(number), Ok(None))
-                    || keeper(stamp.ledger)
-                        .is_some_and(|it| it.has_folded(stamp.ledger, stamp.writer, stamp.seq)))
+                    || self.layout.keepers(stamp.ledger).first().is_some_and(|&seat| {
+                        let disk = &mut self.edges[usize::from(seat.0)].disk.peek();
+                        self.edge(seat).is_some_and(|it| {
+                            it.has_folded(stamp.ledger, stamp.writer, stamp.seq, disk)
+                        })
+                    }))
             {
                 due.merge(place, value_of(place, added));
             }

@@ -75,7 +75,7 @@ impl World {
     /// Notes the updates that `seat` has folded with fewer than three keepers. A pact alone excuses
     /// nothing: it is in force long before its keepers fold by themselves.
     pub fn note_left_out(&mut self, seat: EdgeId) {
-        let EdgeNode { process: Some(Process { edge, .. }), short_books, .. } =
+        let EdgeNode { process: Some(Process { edge, .. }), disk, short_books, .. } =
             &mut self.edges[usize::from(seat.0)]
         else {
             return;
@@ -93,7 +93,7 @@ impl World {
                     && book.mates.iter().all(|it| spread.holders.contains(it));
                 if spread.left_out < left_out
                     && !has_all
-                    && edge.has_folded(stamp.ledger, stamp.writer, stamp.seq)
+                    && edge.has_folded(stamp.ledger, stamp.writer, stamp.seq, &mut disk.peek())
                 {
                     spread.left_out = left_out;
                 }

@@ -210,7 +210,7 @@ impl Edge {
             }
             Message::Unlogged => self.catch_up.request(from),
             Message::Offer(session, offers) => {
-                if ledgers.lacks_any(&offers) {
+                if ledgers.lacks_any(&offers, io) {
                     self.lag.note_missed_batch(now);
                 }
                 ledgers.on_offer(from, session, offers, tree, io);

@@ -3,7 +3,7 @@
 //! A reused dot or stamp makes a new write vanish. So an edge's names outlive a start only if the
 //! witness vouches for the disk; otherwise it begins a new *disk incarnation*, and has to catch up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use driftwood_flow::Author;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Charter, EdgeId, LedgerId, Mark, OpenError, Start, Storage, WriterId, storage::Space, stored,
 };
+
+/// A run prepares at most so many writes under one writer, which bounds the gaps that it leaves there.
+const PREPARED_MAX: u32 = 4096;
+const ENDED_MAX: usize = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Identity {
@@ -24,6 +28,9 @@ pub(super) struct Identity {
     /// The writers that this run has used for other ledgers.
     #[serde(skip)]
     resting: BTreeMap<LedgerId, Stream>,
+    /// The last writers that it has ended, whose lone batches may still be merged.
+    #[serde(skip)]
+    ended: VecDeque<WriterId>,
     writers: u64,
     /// Kept on disk, so that a start in the middle of catching up does not end it.
     pub catching_up: bool,
@@ -40,6 +47,9 @@ pub(super) struct Stream {
     number: u64,
     pub home: LedgerId,
     pub mark: Mark,
+    /// How many writes this run has prepared in it.
+    #[serde(skip)]
+    prepared: u32,
 }
 
 impl Identity {
@@ -55,8 +65,9 @@ impl Identity {
             tenure: charter.roster.tenure(seat),
             disk_incarnation: start.entropy,
             author: Author::new(start.entropy),
-            stream: Stream { number: 0, home: LedgerId(0), mark: Mark::default() },
+            stream: Stream { number: 0, home: LedgerId(0), mark: Mark::default(), prepared: 0 },
             resting: BTreeMap::new(),
+            ended: VecDeque::new(),
             writers: 0,
             // Even if the charter says that it is alone: the charter may be as old as the disk.
             catching_up: true,
@@ -93,7 +104,7 @@ impl Identity {
         if self.stream.home != home {
             let next = self.resting.remove(&home).unwrap_or_else(|| {
                 self.writers += 1;
-                Stream { number: self.writers, home, mark: Mark::default() }
+                Stream { number: self.writers, home, mark: Mark::default(), prepared: 0 }
             });
             let last = std::mem::replace(&mut self.stream, next);
             self.resting.insert(last.home, last);
@@ -101,9 +112,23 @@ impl Identity {
         WriterId::of_edge(self.disk_incarnation, self.stream.number)
     }
 
-    /// Whether this run stamps updates as `writer`.
+    /// Must come before a write for `home` is prepared. Keepers hold all the gaps of a writer in
+    /// memory while it writes, so a long sequence is ended, and its gaps stay on their disks.
+    pub fn end_long_stream(&mut self, home: LedgerId) {
+        let writer = self.stream_to(home);
+        if self.stream.prepared == PREPARED_MAX {
+            self.writers += 1;
+            self.stream = Stream { number: self.writers, home, mark: Mark::default(), prepared: 0 };
+            self.ended.push_front(writer);
+            self.ended.truncate(ENDED_MAX);
+        }
+        self.stream.prepared += 1;
+    }
+
+    /// Whether this run stamps updates as `writer`, or did until lately.
     pub fn writes_as(&self, writer: WriterId) -> bool {
         let mut streams = self.resting.values().chain([&self.stream]);
-        streams.any(|it| WriterId::of_edge(self.disk_incarnation, it.number) == writer)
+        self.ended.contains(&writer)
+            || streams.any(|it| WriterId::of_edge(self.disk_incarnation, it.number) == writer)
     }
 }

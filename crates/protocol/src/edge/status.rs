@@ -115,8 +115,14 @@ impl Edge {
     }
 
     /// Whether it has folded a writer's update number `seq`. Its disk says so only later. For checks only.
-    pub fn has_folded(&self, ledger: LedgerId, writer: WriterId, seq: u64) -> bool {
-        self.state.ledgers.has_folded_update(ledger, writer, seq)
+    pub fn has_folded(
+        &self,
+        ledger: LedgerId,
+        writer: WriterId,
+        seq: u64,
+        disk: &mut dyn crate::Storage,
+    ) -> bool {
+        self.state.ledgers.has_folded_update(ledger, writer, seq, disk)
     }
 
     /// What its own copy of `ledger` has counted of `cell`, if it keeps that ledger. Reads show more

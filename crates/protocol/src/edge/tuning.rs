@@ -23,6 +23,8 @@ pub struct Tuning {
     pub retained_updates: u64,
     /// And each of the two keeps this much of the batches that they fold. A dead keeper must fill no disk.
     pub retained_bytes: usize,
+    /// A book keeps about this many writers and spans in memory, counted together. The rest are on disk.
+    pub cached_marks: usize,
     /// Devices are given at most this much of the edits that some edge may lack: the newest.
     pub relay_bytes: usize,
     /// When it makes packs for devices, and how it cuts them.
@@ -41,6 +43,7 @@ impl Default for Tuning {
             unfolded_bytes: 4 << 20,
             retained_updates: 1 << 16,
             retained_bytes: 16 << 20,
+            cached_marks: 8192,
             relay_bytes: 256 << 10,
             packs: Default::default(),
         }

@@ -1,6 +1,7 @@
 //! Read tokens stay short, and outlive what they can.
 
-use driftwood_protocol::{ReadToken, Stamp};
+use driftwood_lattice::Lane;
+use driftwood_protocol::{Cell, ReadToken, Stamp};
 
 use super::{slow::operator, *};
 
@@ -143,6 +144,30 @@ fn prepared_adds_share_a_mark_and_only_an_abandoned_one_leaves_a_gap() -> Result
         assert_eq!((ledger.writers, ledger.gaps), (writers + 1 + gaps, gaps));
         abandoned.take().map(|stamp| world.token_of_a_commit(B, stamp)).transpose()?;
     }
+    Ok(())
+}
+
+#[test]
+fn abandoned_adds_are_spread_over_writers_and_still_count_once_when_cold() -> Result<()> {
+    let mut world = settled(3)?;
+    let mut abandoned = Vec::new();
+    for number in 0..4098 {
+        let stamp = world.prepare(A, vec![add(0)])?;
+        if number % 2048 == 0 {
+            abandoned.push(stamp);
+            world.save(A, vec![add(0)])?;
+        }
+    }
+    world.run_for(10_000)?;
+    let before = world.status(A).ledgers.remove(0);
+    for stamp in abandoned.iter().chain(&abandoned) {
+        world.token_of_a_commit(B, stamp.clone())?;
+        world.run_for(1000)?;
+    }
+    let after = world.status(A).ledgers.remove(0);
+    assert_eq!((before.gaps, after.gaps, before.writers - after.writers), (3, 1, 0));
+    let cell = Cell { tally: relation("impressions"), lane: Lane::Up, key: 100_i64.into() };
+    assert_eq!(world.core(A).counted(after.id, &cell), Some(6));
     Ok(())
 }
 

@@ -1,7 +1,7 @@
 //! One client's batch, from its arrival until there is something to tell the client.
 
 use crate::{
-    EdgeId, Mark, Millis, Receipt, Run, Standing, Updates,
+    EdgeId, Mark, Millis, Receipt, Run, Standing, Storage, Updates,
     batch::{Batch, BatchId},
     edge::{
         Io, State,
@@ -180,32 +180,32 @@ impl Delivery {
     }
 
     /// Whether it is safe, and devices are sent all that it has added here.
-    pub fn is_published(&self, ledgers: &Ledgers) -> bool {
+    pub fn is_published(&self, ledgers: &Ledgers, disk: &mut dyn Storage) -> bool {
         // This is asked in every turn, and a receipt takes several lookups.
         if !self.is_confirmed {
             return false;
         }
-        self.is_reflected() && self.receipt(ledgers).safe && !ledgers.withholds(self.id)
+        self.is_reflected() && self.receipt(ledgers, disk).safe && !ledgers.withholds(self.id)
     }
 
     /// Whether it has given its writer a further span at a keeper, or no keeper is known.
-    pub fn is_apart(&self, ledgers: &Ledgers) -> bool {
-        let applied = self.receipt(ledgers).standing.map(|it| it.applied.run());
+    pub fn is_apart(&self, ledgers: &Ledgers, disk: &mut dyn Storage) -> bool {
+        let applied = self.receipt(ledgers, disk).standing.map(|it| it.applied.run());
         applied.is_some_and(|it| 0 < it.after && it.after == self.id.after)
             || !ledgers.exists(self.id.ledger)
     }
 
     /// The updates that a sealed ledger has in doubt.
-    pub fn in_doubt(&self, ledgers: &Ledgers) -> Runs {
+    pub fn in_doubt(&self, ledgers: &Ledgers, disk: &mut dyn Storage) -> Runs {
         match ledgers.speaks_for(self.id.ledger) {
-            true => ledgers.runs_in_doubt(self.id, &self.under_seal),
+            true => ledgers.runs_in_doubt(self.id, &self.under_seal, disk),
             false => self.in_doubt.clone(),
         }
     }
 
     /// Whether it is safe, and none of it is in doubt.
-    pub fn is_safe_alone(&self, ledgers: &Ledgers) -> bool {
-        let Receipt { safe, standing, .. } = self.receipt(ledgers);
+    pub fn is_safe_alone(&self, ledgers: &Ledgers, disk: &mut dyn Storage) -> bool {
+        let Receipt { safe, standing, .. } = self.receipt(ledgers, disk);
         // A device is told that such updates are in doubt. For other clients there is only "saved".
         safe && standing.is_none_or(|it| it.skipped <= self.id.after)
     }
@@ -214,17 +214,17 @@ impl Delivery {
     ///
     /// A batch is not called safe while a lone one has brought some of its updates first: other devices
     /// are not sent those counts, and may be told that they are current.
-    pub fn device_receipt(&self, ledgers: &Ledgers) -> Receipt {
-        let receipt = self.receipt(ledgers);
+    pub fn device_receipt(&self, ledgers: &Ledgers, disk: &mut dyn Storage) -> Receipt {
+        let receipt = self.receipt(ledgers, disk);
         Receipt { safe: receipt.safe && !ledgers.withholds(self.id), ..receipt }
     }
 
-    pub fn receipt(&self, ledgers: &Ledgers) -> Receipt {
+    pub fn receipt(&self, ledgers: &Ledgers, disk: &mut dyn Storage) -> Receipt {
         if self.was_sealed != ledgers.is_sealed(self.id.ledger) {
             // A keeper's answer from before the seal would pass for one from after it.
             return Receipt::default();
         }
-        let own = ledgers.standing(self.id, self.forked);
+        let own = ledgers.standing(self.id, self.forked, disk);
         let standing = own.filter(|_| ledgers.speaks_for(self.id.ledger)).or(self.answer);
         // Only a keeper can tell whether a sealed ledger has skipped some of it.
         let is_judged = standing.is_some() || !self.was_sealed;

@@ -131,7 +131,7 @@ impl Lookup {
         }
         self.retry_at = None;
         if state.ledgers.speaks_for(self.query.ledger) {
-            self.is_shown = self.query.show(state).is_some();
+            self.is_shown = self.query.show(state, io).is_some();
             return;
         }
         // Only one silent keeper is tried, or each request in a partition would wait for all three.
@@ -155,12 +155,12 @@ impl Lookup {
 
 impl Query {
     /// Raises this keeper's tree for the cells, and returns their slots.
-    fn show(&self, State { ledgers, tree, .. }: &mut State) -> Option<Vec<Slot>> {
+    fn show(&self, State { ledgers, tree, .. }: &mut State, io: &mut Io) -> Option<Vec<Slot>> {
         let slots = match &self.cells {
             Some(cells) => Vec::from_iter(cells.iter().filter_map(|cell| tree.cells.find(&cell))),
             None => Vec::from_iter(0..tree.cells.len() as Slot),
         };
-        ledgers.show_safe(self.ledger, &self.prefixes, &slots, tree).then_some(slots)
+        ledgers.show_safe(self.ledger, &self.prefixes, &slots, tree, io.disk).then_some(slots)
     }
 }
 
@@ -180,7 +180,7 @@ impl LookupMessage {
         match self {
             Self::Ask { nonce, query } => {
                 let is_busy = query.cells.is_none() && io.links.is_sending(from, Topic::Lookup);
-                let Some(slots) = (!is_busy).then(|| query.show(state)).flatten() else {
+                let Some(slots) = (!is_busy).then(|| query.show(state, io)).flatten() else {
                     let answer = Self::Answer { nonce, totals: None, has_all_cells: false };
                     return io.send(from, Message::Lookup(answer));
                 };

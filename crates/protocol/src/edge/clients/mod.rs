@@ -231,7 +231,7 @@ impl Clients {
             let response = match open {
                 Open::Settled(response) => Some(response),
                 Open::Sync(mut sync)
-                    if gives_up || sync.is_ready(has_lists, is_starting, state, io.now) =>
+                    if gives_up || sync.is_ready(has_lists, is_starting, state, io) =>
                 {
                     if built_bytes >= REPLIES_BYTES_MAX {
                         self.has_ready = true;
@@ -251,8 +251,8 @@ impl Clients {
                     built_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
                     Some(Ok(Response::Synced(chunks)))
                 }
-                Open::Write(write) if gives_up || write.is_ready(state, io.links) => {
-                    Some(Ok(write.finish(identity, state, io.links)))
+                Open::Write(write) if gives_up || write.is_ready(state, io) => {
+                    Some(Ok(write.finish(identity, state, io)))
                 }
                 Open::Reach(mut reach) => {
                     match reach.poll(identity, &self.reflected, catch_up, state, io) {

@@ -123,12 +123,13 @@ impl Price {
         batch: &Batch,
         updates: &Updates,
         state: &State,
+        io: &mut Io,
     ) -> Result<Self, Refusal> {
         let id = batch.id;
         if id.last == id.after || state.ledgers.holds(id) {
             return Ok(Self::default());
         }
-        let standing = state.ledgers.standing(id, false).unwrap_or_default();
+        let standing = state.ledgers.standing(id, false, io.disk).unwrap_or_default();
         let (applied, is_folded) = (standing.applied.run(), standing.folded.covers(id.run()));
         let follows = applied.after <= id.after && id.after <= applied.last;
         let counted = if follows { applied.within(id.run()).len() } else { 0 };

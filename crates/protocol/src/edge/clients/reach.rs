@@ -143,17 +143,19 @@ pub(in crate::edge) fn on_want_counted(
     state: &mut State,
     io: &mut Io,
 ) {
-    if has_counted(batch, state) && !io.links.is_sending(from, Topic::Counted) {
+    if has_counted(batch, state, io) && !io.links.is_sending(from, Topic::Counted) {
         state.ledgers.show_all(&mut state.tree);
         io.links.send_totals(from, Message::Counted(batch, state.tree.differences(theirs)));
     }
 }
 
 /// A sealed ledger's marks pass over updates that it has not counted.
-fn has_counted(batch: BatchId, State { ledgers, .. }: &State) -> bool {
+fn has_counted(batch: BatchId, State { ledgers, .. }: &State, io: &mut Io) -> bool {
     ledgers.speaks_for(batch.ledger)
         && !ledgers.is_sealed(batch.ledger)
-        && ledgers.standing(batch, false).is_some_and(|it| it.applied.run().covers(batch.run()))
+        && ledgers
+            .standing(batch, false, io.disk)
+            .is_some_and(|it| it.applied.run().covers(batch.run()))
 }
 
 pub(super) struct OpenReach {
@@ -192,7 +194,8 @@ impl OpenReach {
             self.reach_edits(edits, identity, catch_up, state)?;
             self.token.more.edits = None;
         }
-        let is_unreflected = |it: &BatchId| !reflected.0.contains(it) && !has_counted(*it, state);
+        let is_unreflected =
+            |it: &BatchId| !reflected.0.contains(it) && !has_counted(*it, state, io);
         if let Some(batch) = self.token.more.batch.map(BatchId::from).filter(is_unreflected) {
             if self.ask_at <= io.now {
                 self.ask_at = io.now + DETOUR_MS;

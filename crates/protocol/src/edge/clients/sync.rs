@@ -82,7 +82,7 @@ impl OpenSync {
         })?;
         let roles = rights.roles();
         let price = |it: &Admitted| match it.declined.is_empty() {
-            true => Price::of_upload(&roles, &it.batch, &it.updates, state),
+            true => Price::of_upload(&roles, &it.batch, &it.updates, state, io),
             false => Ok(Price::of_sifting(it.offered)),
         };
         let mut prices = admitted.iter().map(price).collect::<Result<Vec<_>, _>>()?;
@@ -160,17 +160,17 @@ impl OpenSync {
     }
 
     /// A device that must go elsewhere for its lists is told at once. It will be made safe there.
-    pub fn is_ready(&self, has_lists: bool, is_starting: bool, state: &State, now: Millis) -> bool {
+    pub fn is_ready(&self, has_lists: bool, is_starting: bool, state: &State, io: &mut Io) -> bool {
         if !has_lists && (!self.downloads.is_empty() || self.check.is_some()) {
             return true;
         }
         if is_starting && !self.downloads.is_empty() {
             return false;
         }
-        self.deliveries.iter().all(|delivery| delivery.is_published(&state.ledgers))
+        self.deliveries.iter().all(|delivery| delivery.is_published(&state.ledgers, io.disk))
             && !self.lookups.iter().any(Lookup::is_waiting)
             && self.check.as_ref().is_none_or(OpenCheck::is_ready)
-            && (self.patient_until <= now || self.coverage(state) != Coverage::Lacking)
+            && (self.patient_until <= io.now || self.coverage(state) != Coverage::Lacking)
     }
 
     fn coverage(&self, state: &State) -> Coverage {
@@ -245,7 +245,7 @@ impl OpenSync {
     /// Only a keeper knows of a gap, so a carrier can charge for it only now.
     pub fn charge_for_gaps(&self, debts: &mut Debts, ledgers: &Ledgers, io: &mut Io) {
         for (delivery, price) in self.deliveries.iter().zip(&self.prices) {
-            if delivery.is_apart(ledgers) {
+            if delivery.is_apart(ledgers, io.disk) {
                 debts.charge(self.account, price.gap_ms, io);
             }
         }
@@ -264,11 +264,15 @@ impl OpenSync {
         let version = &state.amendments.safe_version;
         let is_news = self.version != version.id();
         let mut reply = SyncReply {
-            receipts: self.deliveries.iter().map(|d| d.device_receipt(&state.ledgers)).collect(),
+            receipts: self
+                .deliveries
+                .iter()
+                .map(|d| d.device_receipt(&state.ledgers, io.disk))
+                .collect(),
             in_doubt: (0..)
                 .zip(&self.deliveries)
                 .flat_map(|(upload, delivery)| {
-                    let runs = delivery.in_doubt(&state.ledgers);
+                    let runs = delivery.in_doubt(&state.ledgers, io.disk);
                     Vec::from_iter(runs.iter().map(|run| InDoubt {
                         upload,
                         after: run.after,

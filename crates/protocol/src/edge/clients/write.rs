@@ -100,6 +100,9 @@ pub(super) fn stamp(
         }
         let home = state.ledgers.own_home(identity.stream.home);
         let home = state.ledgers.clear_of_lost_totals(home, &packed, &mut state.tree);
+        if commit == Commit::PerhapsLater {
+            identity.end_long_stream(home);
+        }
         let (writer, base) = (identity.stream_to(home), identity.stream.mark);
         identity.stream.mark = packed.end(base);
         let batch = Batch::stamp(home, writer, base, &packed, body)?;
@@ -309,7 +312,7 @@ impl OpenWrite {
             self.slots = own_adds.show(add, !is_unanswered, ledgers, tree, io);
         }
         // Devices are sent these by the time that the client is told "safe", whatever later writes wait for.
-        if !self.unsafe_levels.is_empty() && self.durability(state, io.links) == Durability::Safe {
+        if !self.unsafe_levels.is_empty() && self.durability(state, io) == Durability::Safe {
             for (slot, level) in std::mem::take(&mut self.unsafe_levels) {
                 state.tree.release_level(slot, level, io.disk);
             }
@@ -345,27 +348,27 @@ impl OpenWrite {
         }
     }
 
-    fn durability(&self, state: &State, links: &Links) -> Durability {
+    fn durability(&self, state: &State, io: &mut Io) -> Durability {
         let are_batches_safe = self.batches_before <= state.ledgers.progress().1
-            && self.delivery.iter().all(|delivery| delivery.is_safe_alone(&state.ledgers))
-            && self.would_show_again(state, links);
+            && self.delivery.iter().all(|delivery| delivery.is_safe_alone(&state.ledgers, io.disk))
+            && self.would_show_again(state, io.links);
         let are_edits_safe = state.edits.is_safe(&self.dots)
-            && would_recover(Written::Edits(&self.dots), state, links);
+            && would_recover(Written::Edits(&self.dots), state, io.links);
         match are_edits_safe && are_batches_safe {
             true => Durability::Safe,
             false => Durability::Saved,
         }
     }
 
-    pub fn is_ready(&self, state: &State, links: &Links) -> bool {
+    pub fn is_ready(&self, state: &State, io: &mut Io) -> bool {
         self.delivery.iter().all(Delivery::is_reflected)
             && state.edits.seen().covers(&self.own_dots)
-            && self.durability(state, links) >= self.wanted
+            && self.durability(state, io) >= self.wanted
     }
 
-    pub fn finish(&self, identity: &Identity, state: &mut State, links: &Links) -> Response {
+    pub fn finish(&self, identity: &Identity, state: &mut State, io: &mut Io) -> Response {
         let batch = self.delivery.as_ref().map(|delivery| delivery.id);
         let token = reach::of_write(&self.seen, &self.levels, batch, identity, state);
-        Response::Written(self.durability(state, links), token)
+        Response::Written(self.durability(state, io), token)
     }
 }

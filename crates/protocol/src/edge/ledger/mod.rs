@@ -55,7 +55,7 @@ use super::{
 };
 use crate::{
     Charter, EdgeId, Home, Layout, LedgerId, LedgerStatus, Mark, Millis, OpenError, Standing,
-    Updates, WriterId,
+    Storage, Updates, WriterId,
     batch::{Batch, BatchId},
     ranges::Runs,
 };
@@ -137,7 +137,7 @@ impl Ledgers {
         let mut books = BTreeMap::new();
         for ledger in layout.ledgers_of(me) {
             let mates = layout.keepers(ledger).iter().copied().filter(|&edge| edge != me).collect();
-            let mut book = Book::open(ledger, mates, tuning.retained_bytes, &mut tree.cells, io)?;
+            let mut book = Book::open(ledger, mates, &tuning, &mut tree.cells, io)?;
             book.seal = seals.get(&ledger).filter(|_| book.past == Past::Sealed).cloned();
             book.recount(&mut pending, tree, io.disk);
             book.load_orphans(tree, io.disk)?;
@@ -151,7 +151,10 @@ impl Ledgers {
         let mut given_up = BTreeMap::new();
         for ledger in layout.ledgers().filter(|ledger| !books.contains_key(ledger)) {
             if Book::is_stored(ledger, io.disk) {
-                given_up.insert(ledger, Book::open(ledger, vec![], 0, &mut tree.cells, io)?.into());
+                given_up.insert(
+                    ledger,
+                    Book::open(ledger, vec![], &tuning, &mut tree.cells, io)?.into(),
+                );
             }
         }
         let mut ledgers = Self {
@@ -274,9 +277,9 @@ impl Ledgers {
             book.prove(id, &batch.under, &mut tree.cells, io.disk);
         }
         let book = self.books.get(&id.ledger);
-        let is_folded = book.is_some_and(|book| book.has_folded(id.writer, id.run()));
+        let is_folded = book.is_some_and(|book| book.has_folded(id.writer, id.run(), io.disk));
         let is_new = !id.run().is_empty() && !is_folded && !self.holds(id);
-        let forked = book.is_some_and(|book| book.contradicts(batch, updates));
+        let forked = book.is_some_and(|book| book.contradicts(batch, updates, io.disk));
         if forked {
             io.note("writers_forked");
         }
@@ -284,7 +287,7 @@ impl Ledgers {
             self.pending.get_mut(id).into_iter().for_each(|held| held.has_come_again = true);
             return forked;
         }
-        let admitted = book.map(|book| book.lacking(id.writer, &id.run().into()));
+        let admitted = book.map(|book| book.lacking(id.writer, &id.run().into(), io.disk));
         let is_lone = from.is_none() && !self.is_alone;
         let is_alone =
             book.is_some_and(|it| it.mates.iter().all(|&m| !io.links.is_alive(m, io.now)));
@@ -304,7 +307,7 @@ impl Ledgers {
         book.notice_orphans(tree);
         book.hear_under(batch, tree);
         let counted = book.count(batch, updates, &mut self.pending, tree, io.disk);
-        if book.applied_below(id.writer, id.last).start.seq == id.after && id.after > 0 {
+        if book.applied_below(id.writer, id.last, io.disk).start.seq == id.after && id.after > 0 {
             io.note("batches_counted_early");
         }
         self.note_counted(batch, updates, counted, tree, io);
@@ -442,9 +445,9 @@ impl Ledgers {
         self.keeps(id.ledger) || self.former.has(id) || self.is_overlaid(id)
     }
 
-    pub fn standing(&self, id: BatchId, forked: bool) -> Option<Standing> {
+    pub fn standing(&self, id: BatchId, forked: bool, disk: &mut dyn Storage) -> Option<Standing> {
         let retained = self.tuning.retained_updates;
-        self.books.get(&id.ledger).map(|book| book.standing(id, forked, retained))
+        self.books.get(&id.ledger).map(|book| book.standing(id, forked, retained, disk))
     }
 
     /// The edits in the batches that other edges have sent. They must be committed in this transaction.
@@ -627,9 +630,15 @@ impl Ledgers {
         Some(tree.cells.find(cell).map_or(0, |slot| totals.get(slot)))
     }
 
-    pub fn has_folded_update(&self, ledger: LedgerId, writer: crate::WriterId, seq: u64) -> bool {
+    pub fn has_folded_update(
+        &self,
+        ledger: LedgerId,
+        writer: crate::WriterId,
+        seq: u64,
+        disk: &mut dyn Storage,
+    ) -> bool {
         let run = crate::Run { after: seq.saturating_sub(1), last: seq };
-        self.books.get(&ledger).is_some_and(|book| book.has_folded(writer, run))
+        self.books.get(&ledger).is_some_and(|book| book.has_folded(writer, run, disk))
     }
 
     pub fn carried(&self) -> BTreeSet<LedgerId> {

@@ -61,7 +61,8 @@ impl Book {
             }));
             spool_folded(&slices, io.disk);
         }
-        let gaps = marks.iter().map(|(it, span)| (it, self.unfolded(it, &span.run().into())));
+        let gaps =
+            marks.iter().map(|(it, span)| (it, self.unfolded(it, &span.run().into(), io.disk)));
         let gaps = Vec::from_iter(gaps.filter(|(_, runs)| !runs.is_empty()));
         self.refill.add_gaps(&gaps, io);
     }

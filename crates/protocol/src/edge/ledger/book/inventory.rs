@@ -4,7 +4,7 @@
 use bytes::Bytes;
 
 use super::{
-    marks,
+    folded_marks,
     pending_log::{Header, parse_key},
 };
 use crate::{LedgerId, Run, Storage, WriterId, batch::BatchId, storage::Space, stored};
@@ -37,7 +37,7 @@ pub enum StoredForm {
 pub fn stored_runs(disk: &mut dyn Storage) -> Vec<StoredRun> {
     let mut runs = Vec::new();
     disk.scan(&Space::Marks.key(&[]), &mut |key, record| {
-        if let Some((ledger, writer, span)) = marks::decode(key, record) {
+        if let Some((ledger, writer, span)) = folded_marks::decode(key, record) {
             let Run { after, last } = span.run();
             runs.push(StoredRun { ledger, writer, after, last, form: StoredForm::Folded });
         }

@@ -7,14 +7,18 @@
 //! Invariant: no two spans of a writer touch. Cost: 28 bytes a writer, and up to an eighth more as room
 //! to grow; about 80 for each further span.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-use crate::{
-    LedgerId, Mark, OpenError, Run, Span, Storage, WriterId, cell::mix, ranges::Runs,
-    storage::Space, stored,
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{SeqAccess, Visitor},
+    ser::SerializeSeq,
 };
+
+use crate::{Mark, Run, Span, WriterId, ranges::Runs};
+
+/// A writer's whole sequence.
+pub(in crate::edge::ledger) const ALL: Run = Run { after: 0, last: u64::MAX };
 
 const BUCKET_BITS: u32 = 10;
 
@@ -42,7 +46,16 @@ impl Marks {
         Self { buckets: vec![Vec::new(); 1 << BUCKET_BITS], others: BTreeMap::new() }
     }
 
-    /// The place of a writer among [`Self::digests`].
+    /// An empty set that suits about so many `spans`.
+    pub fn sized_for(spans: usize) -> Self {
+        if spans > Self::BUCKETS { Self::dense() } else { Self::default() }
+    }
+
+    pub fn first_of_bucket(at: usize) -> WriterId {
+        WriterId(((at as u128) << (128 - BUCKET_BITS)).to_be_bytes())
+    }
+
+    /// Keepers compare and send their marks a bucket at a time.
     pub fn bucket(writer: WriterId) -> usize {
         (u128::from_be_bytes(writer.0) >> (128 - BUCKET_BITS)) as usize
     }
@@ -124,57 +137,10 @@ impl Marks {
         self.others.extract_if(ends, |_, span| run.covers(span.run())).for_each(drop);
     }
 
-    /// One for each bucket. Two keepers compare them to find where they differ.
-    pub fn digests(&self) -> Vec<u64> {
-        let mut digests = vec![0; 1 << BUCKET_BITS];
-        for (writer, Span { start, end }) in self.iter() {
-            let name = u128::from_be_bytes(writer.0) as u64;
-            digests[Self::bucket(writer)] ^= mix(mix(name, start.seq), end.seq);
-        }
-        digests
-    }
-
     fn first(&self, writer: WriterId) -> Option<Span> {
         let bucket = self.buckets.get(Self::bucket(writer))?;
         find(bucket, writer).ok().map(|at| bucket[at].span())
     }
-
-    /// The folded marks of `ledger`.
-    pub fn load(ledger: LedgerId, disk: &mut dyn Storage) -> Result<Self, OpenError> {
-        let mut marks = Some(Self::dense());
-        disk.scan(&Space::Marks.key(&[&ledger.0.to_be_bytes()]), &mut |key, record| match (
-            &mut marks,
-            decode(key, record),
-        ) {
-            (Some(marks), Some((_, writer, span))) => _ = marks.insert(writer, span),
-            _ => marks = None,
-        });
-        marks.ok_or(OpenError::Damaged("ledger"))
-    }
-
-    /// Stores the writer's span that starts above `after`, or that there no longer is one.
-    pub fn save(&self, ledger: LedgerId, writer: WriterId, after: u64, disk: &mut dyn Storage) {
-        let mut key = Space::Marks.key(&[&ledger.0.to_be_bytes(), &writer.0]);
-        key.extend(after.to_be_bytes().into_iter().filter(|_| after > 0));
-        match self.touching(writer, Run { after, last: after }).find(|it| it.start.seq == after) {
-            Some(span) if after == 0 => disk.put(&key, &stored::encode(&span.end)),
-            Some(span) => disk.put(&key, &stored::encode(&span)),
-            None => disk.delete(&key),
-        }
-    }
-}
-
-/// Reads an entry that [`Marks::save`] wrote.
-pub(in crate::edge::ledger) fn decode(
-    key: &[u8],
-    record: &[u8],
-) -> Option<(LedgerId, WriterId, Span)> {
-    let (ledger, rest) = key.get(1..)?.split_first_chunk()?;
-    let span = match rest.split_first_chunk::<16>()?.1 {
-        [] => Span { start: Mark::default(), end: stored::decode(record).ok()? },
-        _ => stored::decode(record).ok()?,
-    };
-    Some((LedgerId(u16::from_be_bytes(*ledger)), WriterId(*rest.first_chunk()?), span))
 }
 
 impl Extend<(WriterId, Span)> for Marks {
@@ -193,13 +159,34 @@ impl FromIterator<(WriterId, Span)> for Marks {
 
 impl Serialize for Marks {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        Vec::from_iter(self.iter()).serialize(to)
+        let mut list = to.serialize_seq(Some(self.len()))?;
+        self.iter().try_for_each(|span| list.serialize_element(&span))?;
+        list.end()
     }
 }
 
 impl<'de> Deserialize<'de> for Marks {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        Vec::deserialize(from).map(Self::from_iter)
+        from.deserialize_seq(ListVisitor)
+    }
+}
+
+/// Reads a list of spans without first making a `Vec` of them, which would be larger than the set.
+struct ListVisitor;
+
+impl<'de> Visitor<'de> for ListVisitor {
+    type Value = Marks;
+
+    fn expecting(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        to.write_str("a list of spans")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Marks, A::Error> {
+        let mut marks = Marks::sized_for(list.size_hint().unwrap_or(0));
+        while let Some((writer, span)) = list.next_element()? {
+            marks.insert(writer, span);
+        }
+        Ok(marks)
     }
 }
 
@@ -232,7 +219,7 @@ mod tests {
     use proptest::{collection::vec, prelude::*};
 
     use super::*;
-    use crate::MemoryStorage;
+    use crate::{LedgerId, MemoryStorage, edge::ledger::book::folded_marks::FoldedMarks};
 
     /// A place in one honest writer's sequence.
     fn mark(seq: u64) -> Mark {
@@ -265,13 +252,15 @@ mod tests {
             let span = |run: Run| (writer, Span { start: mark(run.after), end: mark(run.last) });
             for run in runs.clone() {
                 marks.extend([span(run)]);
-                (0..30).for_each(|after| marks.save(ledger, writer, after, disk));
+                let mut folded = FoldedMarks::open(ledger, 0, disk).unwrap();
+                folded.insert(writer, span(run).1, disk);
+                folded.save(disk);
             }
             let runs = Runs::from_iter(runs);
             let due = Vec::from_iter(runs.iter().map(span));
             prop_assert_eq!(&Vec::from_iter(marks.iter()), &due);
-            prop_assert_eq!(&Vec::from_iter(Marks::load(ledger, disk).unwrap().iter()), &due);
-            prop_assert_eq!(disk.0.len(), due.len());
+            prop_assert_eq!(&Vec::from_iter(FoldedMarks::open(ledger, 0, disk).unwrap().walk_from(0, disk)), &due);
+            prop_assert_eq!(crate::stored_runs(disk).len(), due.len());
             for after in 0..40 {
                 let run = Run { after, last: after + 3 };
                 let lacking = Runs::from(run).without(runs.iter());

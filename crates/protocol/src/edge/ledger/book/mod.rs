@@ -6,7 +6,9 @@
 //! pending log. Only the folded part is checkpointed; the rest is counted again on a start.
 //! Where a stamp has had several bodies, see [`twins`](crate::edge::ledger::loss::twins).
 
+pub(super) mod folded_marks;
 pub(super) mod inventory;
+mod mark_cache;
 pub(super) mod marks;
 pub(super) mod pending_log;
 pub(super) mod slice;
@@ -38,7 +40,7 @@ use crate::{
     EdgeId, LedgerId, Mark, Millis, OpenError, Run, Span, Standing, Storage, Updates, WriterId,
     batch::{Batch, BatchId},
     edge::{
-        Io,
+        Io, Tuning,
         spool::Refill,
         tree::{Cells, ClosedSlots, Entries, Slot, Tree, Vector},
     },
@@ -46,6 +48,7 @@ use crate::{
     storage::Space,
     stored,
 };
+use folded_marks::FoldedMarks;
 use marks::Marks;
 use pending_log::PendingLog;
 use slice::{RecentSlices, Slice};
@@ -72,7 +75,7 @@ pub(super) struct Book {
     /// How much of what it folds meanwhile it keeps as batches too.
     pub retained_bytes: usize,
     pub talks: Talks,
-    folded_marks: Marks,
+    folded_marks: FoldedMarks,
     folded_totals: Totals,
     /// If the ledger is sealed. The applied totals then include an old summary's, and the folded do not.
     pub seal: Option<Arc<Seal>>,
@@ -93,6 +96,7 @@ pub(super) struct Book {
     pub ahead: Marks,
     pub closing: BTreeMap<EdgeId, Closing>,
     /// Only the spans with some update that is not folded. They include the folded spans that they touch.
+    /// Their writers are pinned among the folded marks.
     applied_marks: Marks,
     /// Of the updates within the applied marks, but for those that are `withheld`.
     pub applied_totals: Totals,
@@ -156,8 +160,8 @@ fn scan_writers<T: DeserializeOwned, All: Default + Extend<(WriterId, T)>>(
 /// What has been folded since the last checkpoint.
 #[derive(Default)]
 struct Unsaved {
-    /// The spans that have changed or gone, each by its writer and its start.
-    spans: BTreeSet<(WriterId, u64)>,
+    /// The writers whose count of updates in doubt has changed.
+    doubts: BTreeSet<WriterId>,
     batches: Vec<BatchId>,
     due: Option<Millis>,
 }
@@ -171,7 +175,7 @@ impl Book {
     pub fn open(
         id: LedgerId,
         mates: Vec<EdgeId>,
-        retained_bytes: usize,
+        tuning: &Tuning,
         cells: &mut Cells,
         io: &mut Io,
     ) -> Result<Self, OpenError> {
@@ -184,7 +188,7 @@ impl Book {
         [&mut awaited, &mut behind]
             .into_iter()
             .for_each(|it| it.retain(|edge| mates.contains(edge)));
-        let folded_marks = Marks::load(id, io.disk)?;
+        let folded_marks = FoldedMarks::open(id, tuning.cached_marks, io.disk)?;
         let (totals, doubts) = if past == Past::Sealed {
             let added = io.disk.get(&added_key(id)).map(|record| stored::decode(&record));
             (added.transpose().map_err(|_| damaged())?.unwrap_or_default(), totals)
@@ -211,16 +215,16 @@ impl Book {
             folded_doubts,
             doubts_by_writer: scan_writers(&doubts_key(id, &[]), io.disk)?,
             is_provisional: io.disk.get(&provisional_key(id)).is_some(),
-            ..Self::new(id, mates, retained_bytes, io)
+            ..Self::new(id, mates, tuning, io)
         })
     }
 
     /// A book that has counted nothing.
-    pub fn new(id: LedgerId, mates: Vec<EdgeId>, retained_bytes: usize, io: &mut Io) -> Self {
+    pub fn new(id: LedgerId, mates: Vec<EdgeId>, tuning: &Tuning, io: &mut Io) -> Self {
         Self {
             id,
             mates,
-            retained_bytes,
+            retained_bytes: tuning.retained_bytes,
             awaited: BTreeSet::new(),
             doubted: BTreeSet::new(),
             past: Past::Unknown,
@@ -228,7 +232,7 @@ impl Book {
             pact: Pact::None,
             behind: BTreeSet::new(),
             talks: Talks::new(io),
-            folded_marks: Marks::dense(),
+            folded_marks: FoldedMarks::new(id, tuning.cached_marks),
             folded_totals: Totals::default(),
             seal: None,
             folded_doubts: Vector::default(),
@@ -258,16 +262,15 @@ impl Book {
     /// Takes the book off the disk, with the batches that have gone into it.
     pub fn erase(self, disk: &mut dyn Storage) {
         disk.delete_prefix(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));
-        disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
+        self.folded_marks.erase(disk);
         self.unsaved.batches.into_iter().for_each(|id| PendingLog::erase(id, disk));
     }
 
     /// Gives up a provisional folded part, and counts the pending log from the summary on.
     pub fn start_afresh(&mut self, pending: &mut PendingLog, tree: &mut Tree, io: &mut Io) {
         io.note("old_books_given_up");
-        io.disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
+        self.folded_marks.take().erase(io.disk);
         io.disk.delete_prefix(&doubts_key(self.id, &[]));
-        self.folded_marks = Marks::dense();
         (self.folded_totals, self.doubts_by_writer) = Default::default();
         (self.folded_doubts, self.ahead, self.is_provisional) = Default::default();
         self.await_mates();
@@ -279,6 +282,7 @@ impl Book {
     /// Works out the applied part afresh, from the folded part and the pending log.
     pub fn recount(&mut self, pending: &mut PendingLog, tree: &mut Tree, disk: &mut dyn Storage) {
         (self.applied_marks, self.lingering) = Default::default();
+        self.folded_marks.unpin_all();
         let mut totals = self.folded_totals.to_vector();
         for (slot, base) in self.seal.iter().flat_map(|seal| seal.beside_book()) {
             *totals.entry(slot) = tree.cells.combine(slot).apply(totals.get(slot), base);
@@ -313,7 +317,7 @@ impl Book {
             held.iter().flat_map(|(id, runs)| runs.iter().map(|it| (id.writer, bare(it))));
         let mut taken = Marks::from_iter(admitted);
         for (id, admitted) in held {
-            let unfolded = self.folded_marks.lacking(id.writer, &id.run().into());
+            let unfolded = self.folded_marks.lacking(id.writer, &id.run().into(), disk);
             let rest = taken.lacking(id.writer, &unfolded);
             taken.extend(rest.iter().map(|run| (id.writer, bare(run))));
             pending.set_admitted(id, admitted.with(&rest), disk);
@@ -334,7 +338,7 @@ impl Book {
         self.applied_totals.at_least(slot)
     }
 
-    pub fn folded_marks(&self) -> &Marks {
+    pub fn folded_marks(&self) -> &FoldedMarks {
         &self.folded_marks
     }
 
@@ -362,6 +366,12 @@ impl Book {
     /// Starts from the folded part of a book that this edge had given up, and still has on disk.
     pub fn inherit(&mut self, old: Self) {
         (self.folded_marks, self.folded_totals) = (old.folded_marks, old.folded_totals);
+    }
+
+    /// Takes over the folded marks of the book whose place it is about to take, where they lie on the disk.
+    pub fn inherit_marks(&mut self, old: &mut Self) {
+        self.folded_marks = old.folded_marks.take();
+        self.generation += 1;
     }
 
     /// Drops all that it has counted of days that have closed.
@@ -402,70 +412,90 @@ impl Book {
     }
 
     /// The writer's last run that starts below `place`, of those that nobody need hold any longer.
-    pub fn folded_below(&self, writer: WriterId, place: u64) -> Run {
+    pub fn folded_below(&self, writer: WriterId, place: u64, disk: &mut dyn Storage) -> Run {
         if self.is_provisional {
             Run::default()
         } else {
-            self.folded_marks.below(writer, place).run()
+            self.folded_marks.below(writer, place, disk).run()
         }
     }
 
     /// Whether nobody need hold these updates any longer.
-    pub fn has_folded(&self, writer: WriterId, run: Run) -> bool {
-        self.folded_below(writer, run.last).covers(run)
+    pub fn has_folded(&self, writer: WriterId, run: Run, disk: &mut dyn Storage) -> bool {
+        self.folded_below(writer, run.last, disk).covers(run)
     }
 
     /// The writer's last span that starts below `place`, of all that are counted.
-    pub fn applied_below(&self, writer: WriterId, place: u64) -> Span {
-        let [folded, applied] =
-            [&self.folded_marks, &self.applied_marks].map(|marks| marks.below(writer, place));
+    pub fn applied_below(&self, writer: WriterId, place: u64, disk: &mut dyn Storage) -> Span {
+        let folded = self.folded_marks.below(writer, place, disk);
+        let applied = self.applied_marks.below(writer, place);
         if folded.end.seq <= applied.end.seq { applied } else { folded }
     }
 
-    pub fn has_counted(&self, writer: WriterId, run: Run) -> bool {
-        self.applied_marks.covers(writer, run) || self.folded_marks.covers(writer, run)
+    pub fn has_counted(&self, writer: WriterId, run: Run, disk: &mut dyn Storage) -> bool {
+        self.applied_marks.covers(writer, run) || self.folded_marks.covers(writer, run, disk)
     }
 
     /// The part of `runs` whose stamps it has not folded.
-    pub fn unfolded(&self, writer: WriterId, runs: &Runs) -> Runs {
-        self.folded_marks.lacking(writer, runs)
+    pub fn unfolded(&self, writer: WriterId, runs: &Runs, disk: &mut dyn Storage) -> Runs {
+        self.folded_marks.lacking(writer, runs, disk)
     }
 
     /// The part of `runs` whose stamps it has not counted.
-    pub fn lacking(&self, writer: WriterId, runs: &Runs) -> Runs {
-        self.applied_marks.lacking(writer, &self.unfolded(writer, runs))
+    pub fn lacking(&self, writer: WriterId, runs: &Runs, disk: &mut dyn Storage) -> Runs {
+        self.applied_marks.lacking(writer, &self.unfolded(writer, runs, disk))
     }
 
     /// How many spans are counted that do not start their writer's sequence.
     pub fn gaps(&self) -> usize {
-        let is_folded =
-            |&(writer, span): &(_, Span)| !self.applied_marks.covers(writer, span.run());
-        self.folded_marks.later().filter(is_folded).chain(self.applied_marks.later()).count()
+        let is_later = |span: Span| u128::from(span.start.seq > 0);
+        let absorbed = self.folded_marks.sum_within(&self.applied_marks, is_later) as usize;
+        self.folded_marks.later().saturating_sub(absorbed) + self.applied_marks.later().count()
+    }
+
+    pub fn counted_updates(&self) -> u128 {
+        let updates = |span: Span| u128::from(span.run().len());
+        let absorbed = self.folded_marks.sum_within(&self.applied_marks, updates);
+        let applied = self.applied_marks.iter().map(|(_, span)| updates(span)).sum();
+        self.folded_marks.updates().saturating_sub(absorbed).saturating_add(applied)
     }
 
     /// How far the writer's updates are [noted](crate::edge::ledger::loss::notes) to be in doubt.
-    pub fn skipped(&self, writer: WriterId) -> u64 {
-        self.applied_below(writer.of_notes(), u64::MAX).end.seq
+    pub fn skipped(&self, writer: WriterId, disk: &mut dyn Storage) -> u64 {
+        let notes = writer.of_notes();
+        // Few writers have a note, and to learn that from the disk would double a cold writer's reads.
+        // The sealed books of storage version 3 had notes that cannot be told from other spans.
+        match self.past == Past::Sealed || self.folded_marks.may_have_note(notes) {
+            true => self.applied_below(notes, u64::MAX, disk).end.seq,
+            false => self.applied_marks.below(notes, u64::MAX).end.seq,
+        }
     }
 
     /// How the writer of a batch stands there. While a mate is behind, a writer is the third copy of
     /// its last `retained` updates.
-    pub fn standing(&self, id: BatchId, forked: bool, retained: u64) -> Standing {
-        let (writer, mut folded) = (id.writer, self.folded_below(id.writer, id.last));
+    pub fn standing(
+        &self,
+        id: BatchId,
+        forked: bool,
+        retained: u64,
+        disk: &mut dyn Storage,
+    ) -> Standing {
+        let (writer, mut folded) = (id.writer, self.folded_below(id.writer, id.last, disk));
         let kept = if self.behind.is_empty() { 0 } else { retained };
         let held_back = self.held_back.above(writer).unwrap_or(u64::MAX);
         folded.last = folded.last.saturating_sub(kept).min(held_back);
-        let summarized = self.summarized_mark(writer);
-        let (applied, skipped) = (self.applied_below(writer, id.last), self.skipped(writer));
+        let summarized = self.summarized_mark(writer, disk);
+        let (applied, skipped) =
+            (self.applied_below(writer, id.last, disk), self.skipped(writer, disk));
         Standing { applied, folded, forked, skipped, summarized }
     }
 
     /// Whether a batch disagrees with what is counted, at the ends of the spans that it meets.
-    pub fn contradicts(&self, batch: &Batch, updates: &Updates) -> bool {
+    pub fn contradicts(&self, batch: &Batch, updates: &Updates, disk: &mut dyn Storage) -> bool {
         let (id, mark) = (batch.id, updates.marks(batch.base()));
-        let spans =
-            [&self.applied_marks, &self.folded_marks].map(|it| it.touching(id.writer, id.run()));
-        let mut ends = spans.into_iter().flatten().flat_map(|span| [span.start, span.end]);
+        let folded = self.folded_marks.touching(id.writer, id.run(), disk);
+        let spans = self.applied_marks.touching(id.writer, id.run()).chain(folded);
+        let mut ends = spans.flat_map(|span| [span.start, span.end]);
         !batch.is_note()
             && ends.any(|end| {
                 (id.after..=id.last).contains(&end.seq)
@@ -484,8 +514,10 @@ impl Book {
         disk: &mut dyn Storage,
     ) -> Option<Arc<Slice>> {
         let id = batch.id;
-        let fresh =
-            pending.get(id).map(|held| self.lacking(id.writer, &held.admitted)).unwrap_or_default();
+        let fresh = pending
+            .get(id)
+            .map(|held| self.lacking(id.writer, &held.admitted, disk))
+            .unwrap_or_default();
         let runs = fresh.with(&self.uncounted_twins((id, updates), &fresh, pending, disk));
         let held = pending.get_mut(id).filter(|_| !runs.is_empty())?;
         held.counted = held.counted.with(&runs);
@@ -500,8 +532,9 @@ impl Book {
             false => self.applied_totals.add(slice.clone()),
         }
         self.unshown.note(id, is_all);
+        self.folded_marks.pin(id.writer, disk);
         for &span in &slice.spans {
-            for folded in self.folded_marks.touching(id.writer, span.run()) {
+            for folded in self.folded_marks.touching(id.writer, span.run(), disk) {
                 if !self.applied_marks.covers(id.writer, folded.run()) {
                     self.applied_marks.insert(id.writer, folded);
                 }
@@ -542,7 +575,7 @@ impl Book {
             }
         }
         spool_folded(&folded, io.disk);
-        let is_spent = |it: &BatchId| self.folded_marks.covers(it.writer, it.run());
+        let is_spent = |it: &BatchId| self.folded_marks.covers(it.writer, it.run(), io.disk);
         let spent = self.lingering.extract_if(BatchId::all_of(self.id, id.writer), is_spent);
         let spent = Vec::from_iter(spent.filter(|&id| pending.remove(id).is_some()));
         if !spent.is_empty() {
@@ -564,7 +597,7 @@ impl Book {
         }
         let load = || Slice::load(id, runs, self.seal.as_deref(), cells, io.disk).map(Arc::new);
         let slice = self.recent.take(id, runs).or_else(load)?;
-        slice.spans.iter().for_each(|&span| self.add_folded(id.writer, span));
+        slice.spans.iter().for_each(|&span| self.add_folded(id.writer, span, io.disk));
         self.set_doubts(id.writer, self.doubts_of(id.writer) + u64::from(slice.updates_in_doubt));
         slice.add_doubts_to(&mut self.folded_doubts);
         if slice.is_note() {
@@ -578,21 +611,33 @@ impl Book {
         Some(slice)
     }
 
-    pub fn add_folded(&mut self, writer: WriterId, span: Span) {
-        let absorbed = self.folded_marks.touching(writer, span.run());
-        self.unsaved.spans.extend(absorbed.map(|it| (writer, it.start.seq)));
-        let joined = self.folded_marks.insert(writer, span);
-        self.unsaved.spans.insert((writer, joined.start.seq));
+    pub fn add_folded(&mut self, writer: WriterId, span: Span, disk: &mut dyn Storage) {
+        let joined = self.folded_marks.insert(writer, span, disk);
         self.applied_marks.remove_within(writer, joined.run());
+        if self.applied_marks.touching(writer, marks::ALL).next().is_none() {
+            self.folded_marks.unpin(writer);
+        }
         self.generation += 1;
     }
 
-    /// Says how many of the writer's folded updates are in doubt. It must have just gained a span.
+    /// The same, for one of more spans than memory should hold. It may store some, so
+    /// [`Self::checkpoint`] must follow in this transaction.
+    pub fn add_adopted(&mut self, writer: WriterId, span: Span, disk: &mut dyn Storage) {
+        self.add_folded(writer, span, disk);
+        if self.folded_marks.is_overfull() {
+            self.folded_marks.save(disk);
+        }
+    }
+
+    /// Says how many of the writer's folded updates are in doubt.
     pub fn set_doubts(&mut self, writer: WriterId, doubts: u64) {
-        match doubts {
+        let before = match doubts {
             0 => self.doubts_by_writer.remove(&writer),
             _ => self.doubts_by_writer.insert(writer, doubts),
         };
+        if before.unwrap_or(0) != doubts {
+            self.unsaved.doubts.insert(writer);
+        }
     }
 
     /// Some lone batches have been [merged](crate::edge::ledger::replication::merging) into one.
@@ -632,15 +677,13 @@ impl Book {
         let (awaited, behind) = (self.awaited.clone(), self.behind.clone());
         let record = StoredBook { awaited, past: self.past, pact: self.pact, behind, totals };
         disk.put(&Space::Ledgers.key(&[&ledger]), &stored::encode(&record));
-        let Unsaved { spans, batches, .. } = std::mem::take(&mut self.unsaved);
-        for (writer, after) in spans {
-            self.folded_marks.save(self.id, writer, after, disk);
-            if self.past == Past::Sealed {
-                let key = doubts_key(self.id, &writer.0);
-                match self.doubts_by_writer.get(&writer) {
-                    Some(count) => disk.put(&key, &stored::encode(count)),
-                    None => disk.delete(&key),
-                }
+        self.folded_marks.save(disk);
+        let Unsaved { doubts, batches, .. } = std::mem::take(&mut self.unsaved);
+        for writer in doubts.into_iter().filter(|_| self.past == Past::Sealed) {
+            let key = doubts_key(self.id, &writer.0);
+            match self.doubts_by_writer.get(&writer) {
+                Some(count) => disk.put(&key, &stored::encode(count)),
+                None => disk.delete(&key),
             }
         }
         self.update_retained(&batches, disk);

@@ -13,11 +13,11 @@ use std::collections::BTreeMap;
 use driftwood_flow::Combine;
 
 use crate::{
-    Cell, LedgerId, Refusal, Run, Updates, WriterId,
+    Cell, LedgerId, Refusal, Run, Storage, Updates, WriterId,
     batch::BatchId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book, book::slice::Slice},
+        ledger::{Ledgers, book::Book, book::marks::Marks, book::slice::Slice},
         tree::{Cells, Slot, Tree},
     },
     ranges::Runs,
@@ -65,14 +65,15 @@ impl Ledgers {
 
     /// The updates of a batch that are in doubt, given those that are [under the seal](Self::runs_under_seal).
     /// There are none unless this edge keeps its ledger, and that is sealed.
-    pub fn runs_in_doubt(&self, id: BatchId, under_seal: &Runs) -> Runs {
+    pub fn runs_in_doubt(&self, id: BatchId, under_seal: &Runs, disk: &mut dyn Storage) -> Runs {
         let Some(book) = self.books.get(&id.ledger).filter(|book| book.seal.is_some()) else {
             return Runs::default();
         };
-        let summarized = book.summarized(id.writer);
+        let summarized = book.summarized(id.writer, disk);
         // The summary's marks may themselves cover updates in doubt, and then it has the note.
-        let noted_before = book.summarized(id.writer.of_notes()).iter().last().unwrap_or_default();
-        let noted = Run { after: 0, last: book.skipped(id.writer) }.within(id.run());
+        let noted_before =
+            book.summarized(id.writer.of_notes(), disk).iter().last().unwrap_or_default();
+        let noted = Run { after: 0, last: book.skipped(id.writer, disk) }.within(id.run());
         let in_doubt = under_seal.with(&noted.into()).without(summarized.iter());
         in_doubt.with(&noted_before.within(id.run()).into())
     }
@@ -117,7 +118,7 @@ impl Ledgers {
         let mut cells = Vec::from_iter(in_doubt);
         cells.sort_by(|a, b| a.cell.cmp(&b.cell));
 
-        book.add_noted(&mut by_writer, after);
+        book.add_noted(&mut by_writer, after, io.disk);
         let mut writers =
             by_writer.into_iter().filter(|&(it, count)| after < Some(it) && count > 0);
         let page = writers.by_ref().take(PAGE_WRITERS).collect();
@@ -135,14 +136,22 @@ impl Book {
     }
 
     /// Raises the counts of the writers above `after` to what notes have put in doubt since the summary.
-    fn add_noted(&self, by_writer: &mut BTreeMap<WriterId, u64>, after: Option<WriterId>) {
-        for (writer, _) in self.counted_marks().filter(|&(writer, _)| after < Some(writer)) {
-            let noted = Runs::from(Run { after: 0, last: self.skipped(writer) });
-            if !noted.is_empty() {
-                let noted = noted.without(self.summarized(writer).iter());
-                let counted = noted.without(self.lacking(writer, &noted).iter());
-                let count = by_writer.entry(writer).or_default();
-                *count = counted.iter().map(Run::len).sum::<u64>().max(*count);
+    fn add_noted(
+        &self,
+        by_writer: &mut BTreeMap<WriterId, u64>,
+        after: Option<WriterId>,
+        disk: &mut dyn Storage,
+    ) {
+        for bucket in after.map_or(0, Marks::bucket)..Marks::BUCKETS {
+            let writers = self.counted_marks(bucket..bucket + 1, disk).map(|it| it.0);
+            for writer in Vec::from_iter(writers.filter(|&writer| after < Some(writer))) {
+                let noted = Runs::from(Run { after: 0, last: self.skipped(writer, disk) });
+                if !noted.is_empty() {
+                    let noted = noted.without(self.summarized(writer, disk).iter());
+                    let counted = noted.without(self.lacking(writer, &noted, disk).iter());
+                    let count = by_writer.entry(writer).or_default();
+                    *count = counted.iter().map(Run::len).sum::<u64>().max(*count);
+                }
             }
         }
     }

@@ -14,6 +14,11 @@ use crate::{
 /// The hash of every note.
 const NOTE_CHAIN: u32 = 0x6e6f_7465;
 
+/// True of every span that a note has made, and of others as rarely as two hashes collide.
+pub(in crate::edge::ledger) fn may_be_note(span: Span) -> bool {
+    span.end.chain == NOTE_CHAIN
+}
+
 impl Ledgers {
     /// Takes a mate's span for the writer of `id`. Two hashes at one place mean that each keeper has
     /// counted another clone's updates. Either may be lost with a single disk.
@@ -25,7 +30,7 @@ impl Ledgers {
         io: &mut Io,
     ) {
         let Some(book) = self.books.get(&id.ledger) else { return };
-        let ours = book.applied_below(id.writer, id.last).end;
+        let ours = book.applied_below(id.writer, id.last, io.disk).end;
         if ours.contradicts(theirs.end) {
             io.note("keepers_forked");
             self.note_skipped(id, ours.seq, tree, io);
@@ -36,7 +41,7 @@ impl Ledgers {
 
     /// Notes that updates of the writer of `id` are in doubt, up to the place `last`.
     pub(super) fn note_skipped(&mut self, id: BatchId, last: u64, tree: &mut Tree, io: &mut Io) {
-        if self.books[&id.ledger].skipped(id.writer) < last {
+        if self.books[&id.ledger].skipped(id.writer, io.disk) < last {
             let id = BatchId { writer: id.writer.of_notes(), after: 0, last, digest: None, ..id };
             let note = Batch::new(id, NOTE_CHAIN, Bytes::new());
             self.take(&note, &Updates::default(), None, tree, io);

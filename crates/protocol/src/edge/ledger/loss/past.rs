@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::summary::{Summary, Writers};
 use crate::{
     Storage,
-    edge::{Io, ledger::book::Book, tree::Tree},
+    edge::{Io, ledger::book::Book, ledger::book::marks::Marks, tree::Tree},
 };
 
 /// Whether a book goes back to the beginning of its ledger.
@@ -64,19 +64,19 @@ impl Book {
 
     fn is_short_of_summary(&mut self, disk: &mut dyn Storage) -> bool {
         // A summary may be large, so it is read again only once the span that was lacking has come.
-        if self.lacked.is_some_and(|(writer, run)| !self.has_counted(writer, run)) {
+        if self.lacked.is_some_and(|(writer, run)| !self.has_counted(writer, run, disk)) {
             return true;
         }
         let Some(summary) = Summary::load(self.id, 0, disk) else { return false };
         match &summary.writers {
             Writers::Listed(marks) => {
                 let mut runs = marks.iter().map(|&(writer, span)| (writer, span.run()));
-                self.lacked = runs.find(|&(writer, run)| !self.has_counted(writer, run));
+                self.lacked = runs.find(|&(writer, run)| !self.has_counted(writer, run, disk));
                 self.lacked.is_some()
             }
             Writers::Bucketed(buckets) => {
                 self.counted_updates() < summary.updates
-                    || !buckets.are_reached_by(self.counted_marks())
+                    || !buckets.are_reached_by(self.counted_marks(0..Marks::BUCKETS, disk))
             }
             Writers::Digest(_) => false,
         }

@@ -23,9 +23,12 @@ use crate::{
     LedgerId, Mark, Refusal, Run, Seals, Span, Storage, Updates, WriterId,
     batch::BatchId,
     edge::{
-        Io,
+        Io, Tuning,
         ledger::{
-            Ledgers, book::Book, book::marks::Marks, book::pending_log::PendingLog,
+            Ledgers,
+            book::Book,
+            book::marks::{ALL, Marks},
+            book::pending_log::PendingLog,
             book::slice::Slice,
         },
         tree::{Cells, Entries, Slot, Tree, Vector},
@@ -37,6 +40,11 @@ use crate::{
 
 /// The mark of [`WriterId::of_seal`] in a book that has taken its seal's summary.
 const TAKEN: Span = Span { start: Mark { seq: 0, chain: 0 }, end: Mark { seq: 1, chain: 0 } };
+
+/// Whether this is that mark.
+pub(in crate::edge::ledger) fn marks_summary_taken(writer: WriterId, span: Span) -> bool {
+    span == TAKEN && writer == WriterId::of_seal()
+}
 
 /// One of the charter's seals, decoded.
 #[derive(Default)]
@@ -183,7 +191,7 @@ impl Ledgers {
             return Err(Refusal::NotDestroyed(ledger));
         }
         book.show_all(tree);
-        let own = book.may_fold().then(|| book.summarize_folded(&mut tree.cells));
+        let own = book.may_fold().then(|| book.summarize_folded(&mut tree.cells, disk));
         let summary =
             Summary::load(ledger, 0, disk).into_iter().chain(own).max_by_key(|it| it.updates);
         // A total that this book accounts for hides nothing: the summary or the pending log has its
@@ -235,7 +243,7 @@ impl Ledgers {
                 continue;
             }
             io.note("ledgers_sealed");
-            let successor = book.sealed(seal, &self.pending, &mut tree.cells, io);
+            let successor = book.sealed(seal, &self.tuning, &self.pending, &mut tree.cells, io);
             self.books.remove(&ledger).into_iter().for_each(|book| book.erase(io.disk));
             self.withhold_former(ledger, tree, io.disk);
             self.take_on(successor, Past::Sealed, tree, io);
@@ -262,7 +270,7 @@ impl Book {
     /// Whether its seal names a summary that is not in its folded part.
     pub(super) fn lacks_summary(&self) -> bool {
         self.seal.as_ref().is_some_and(|seal| seal.summary.digest().is_some())
-            && !self.folded_marks().covers(WriterId::of_seal(), TAKEN.run())
+            && !self.folded_marks().has_taken_summary()
     }
 
     /// Once the keepers have gone on without the summary, its totals cannot be merged with theirs.
@@ -271,18 +279,25 @@ impl Book {
     }
 
     /// The writer's updates that the seal's summary is known to have.
-    pub(in crate::edge::ledger) fn summarized(&self, writer: WriterId) -> Runs {
+    pub(in crate::edge::ledger) fn summarized(
+        &self,
+        writer: WriterId,
+        disk: &mut dyn Storage,
+    ) -> Runs {
         let Some(seal) = &self.seal else { return Runs::default() };
         let old = Run { after: 0, last: seal.coverage(writer).all_up_to.seq };
-        let taken =
-            self.folded_marks().touching(writer.of_summary(), Run { after: 0, last: u64::MAX });
-        taken.map(Span::run).chain([old]).collect()
+        let taken = self.folded_marks().touching(writer.of_summary(), ALL, disk);
+        taken.into_iter().map(Span::run).chain([old]).collect()
     }
 
     /// The writer's mark in the seal's summary, if that tells it apart.
-    pub(in crate::edge::ledger) fn summarized_mark(&self, writer: WriterId) -> Option<Mark> {
+    pub(in crate::edge::ledger) fn summarized_mark(
+        &self,
+        writer: WriterId,
+        disk: &mut dyn Storage,
+    ) -> Option<Mark> {
         let old = self.seal.as_ref()?.coverage(writer).all_up_to;
-        let taken = self.folded_marks().below(writer.of_summary(), 1).end;
+        let taken = self.folded_marks().below(writer.of_summary(), 1, disk).end;
         [old, taken].into_iter().find(|mark| mark.seq > 0)
     }
 
@@ -307,13 +322,15 @@ impl Book {
         self.set_folded_totals(totals);
         self.spool_adopted(&marks, pending, &mut tree.cells, io);
         for &(writer, span) in spans {
-            let new = self.folded_marks().lacking(writer, &span.run().into());
+            let new = self.folded_marks().lacking(writer, &span.run().into(), io.disk);
             let known = span.run().len() - new.iter().map(Run::len).sum::<u64>();
             self.set_doubts(writer, self.doubts_of(writer).saturating_sub(known));
-            self.add_folded(writer, span);
-            self.add_folded(writer.of_summary(), span);
+            self.add_adopted(writer, span, io.disk);
         }
-        self.add_folded(WriterId::of_seal(), TAKEN);
+        for &(writer, span) in spans {
+            self.add_adopted(writer.of_summary(), span, io.disk);
+        }
+        self.add_folded(WriterId::of_seal(), TAKEN, io.disk);
         self.await_mates();
         self.checkpoint(&mut tree.cells, io.disk);
         self.recount(pending, tree, io.disk);
@@ -328,11 +345,12 @@ impl Book {
     fn sealed(
         &mut self,
         seal: Arc<Seal>,
+        tuning: &Tuning,
         pending: &PendingLog,
         cells: &mut Cells,
         io: &mut Io,
     ) -> Self {
-        let mut book = Self::new(self.id, self.mates.clone(), self.retained_bytes, io);
+        let mut book = Self::new(self.id, self.mates.clone(), tuning, io);
         let is_alive = self.may_fold();
         book.is_provisional = is_alive || seal.summary.digest().is_some();
         book.seal = Some(seal.clone());
@@ -342,12 +360,13 @@ impl Book {
             let is_hiding =
                 |(slot, _)| seal.orphan(slot) > 0 && cells.combine(slot) == Combine::Sum;
             let may_hide = seal.published.iter().any(is_hiding);
-            for (writer, span) in self.folded_marks().iter() {
-                book.add_folded(writer, span);
-                let above = Runs::from(span.run()).without(book.summarized(writer).iter());
+            for (writer, span) in self.folded_marks().walk_from(0, io.disk) {
+                let summarized = Run { after: 0, last: seal.coverage(writer).all_up_to.seq };
+                let above = Runs::from(span.run()).without([summarized]);
                 let above: u64 = above.iter().filter(|_| may_hide).map(Run::len).sum();
                 book.set_doubts(writer, book.doubts_of(writer) + above);
             }
+            book.inherit_marks(self);
             let mut sums = self.folded_totals();
             self.add_summarized(&mut sums, &seal, pending, cells, io.disk);
             for (slot, base) in seal.beside_book() {

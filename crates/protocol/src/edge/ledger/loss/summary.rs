@@ -6,6 +6,8 @@
 //! Invariant: a summary's totals are those of the updates within its marks. So any summary is sound,
 //! however old.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -15,7 +17,7 @@ use crate::{
     LedgerId, Span, Storage, WriterId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book},
+        ledger::{Ledgers, book::Book, book::marks::Marks},
         tree::{Cells, Entries, Tree},
     },
     migration::old_summary::{Buckets, OldSummary},
@@ -137,20 +139,25 @@ impl Summary {
 }
 
 impl Book {
-    /// All that it has counted, as spans that do not overlap.
-    pub(super) fn counted_marks(&self) -> impl Iterator<Item = (WriterId, Span)> {
+    /// All that it has counted of the writers in `buckets`, as spans that do not overlap.
+    pub(super) fn counted_marks(
+        &self,
+        buckets: Range<usize>,
+        disk: &mut dyn Storage,
+    ) -> impl Iterator<Item = (WriterId, Span)> {
         let is_whole =
             |&(writer, span): &(_, Span)| !self.applied_marks().covers(writer, span.run());
-        self.folded_marks().iter().filter(is_whole).chain(self.applied_marks().iter())
-    }
-
-    pub(super) fn counted_updates(&self) -> u128 {
-        self.counted_marks().map(|(_, span)| u128::from(span.run().len())).sum()
+        let folded = self.folded_marks().walk(buckets.clone(), disk).filter(is_whole);
+        let applied = self.applied_marks().iter();
+        folded.chain(applied.filter(move |it| buckets.contains(&Marks::bucket(it.0))))
     }
 
     /// A seal's totals reach every edge at once, so they must count no batch that could still be lost.
-    pub(super) fn summarize_folded(&self, cells: &mut Cells) -> Summary {
-        let (marks, totals) = (Vec::from_iter(self.folded_marks().iter()), self.folded_totals());
+    pub(super) fn summarize_folded(&self, cells: &mut Cells, disk: &mut dyn Storage) -> Summary {
+        // A seal's digest is of the marks in the order of a dense set.
+        let mut marks = Marks::dense();
+        marks.extend(self.folded_marks().walk_from(0, disk));
+        let (marks, totals) = (Vec::from_iter(marks.iter()), self.folded_totals());
         Summary {
             updates: marks.iter().map(|(_, span)| u128::from(span.run().len())).sum(),
             totals: cells.entries(|slot| totals.get(slot)),

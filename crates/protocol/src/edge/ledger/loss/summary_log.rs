@@ -19,10 +19,14 @@ use super::{
     summary::{Summary, Writers},
 };
 use crate::{
-    EdgeId, LedgerId, Run, Span, Storage, WriterId,
+    EdgeId, LedgerId, Span, Storage, WriterId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book, book::marks::Marks},
+        ledger::{
+            Ledgers,
+            book::Book,
+            book::marks::{ALL, Marks},
+        },
         links::{Neighbours, Session},
         message::{Message, Topic},
         tree::{Cells, Entries, Tree},
@@ -105,23 +109,29 @@ impl Sending {
 }
 
 impl Book {
-    fn next_summary_page(&mut self, page_bytes: usize, cells: &mut Cells) -> SummaryPage {
+    fn next_summary_page(
+        &mut self,
+        page_bytes: usize,
+        cells: &mut Cells,
+        disk: &mut dyn Storage,
+    ) -> SummaryPage {
         let Position { log, number: follows, buckets: listed } = self.sending.acknowledged;
         let spans = self.folded_marks().len() + self.applied_marks().len();
         let step = Marks::BUCKETS.saturating_mul(page_bytes) / (spans * SPAN_BYTES).max(1);
         let buckets = Marks::BUCKETS.min(listed.saturating_add(step.max(1)));
         // Applied spans come last, since they extend folded ones.
-        let mut marks = Vec::new();
-        for all in [self.folded_marks(), self.applied_marks()] {
-            if listed < buckets {
-                marks.extend(
-                    all.iter().filter(|it| (listed..buckets).contains(&Marks::bucket(it.0))),
-                );
-            }
-            for &writer in self.sending.changed.keys() {
-                let spans = all.touching(writer, Run { after: 0, last: u64::MAX });
-                marks.extend(spans.map(|span| (writer, span)));
-            }
+        let (folded, applied) = (self.folded_marks(), self.applied_marks());
+        let mut marks = Vec::from_iter(folded.walk(listed..buckets, disk));
+        for &writer in self.sending.changed.keys() {
+            marks.extend(folded.touching(writer, ALL, disk).into_iter().map(|span| (writer, span)));
+        }
+        if listed < buckets {
+            marks.extend(
+                applied.iter().filter(|it| (listed..buckets).contains(&Marks::bucket(it.0))),
+            );
+        }
+        for &writer in self.sending.changed.keys() {
+            marks.extend(applied.touching(writer, ALL).map(|span| (writer, span)));
         }
         let totals = (buckets == Marks::BUCKETS).then(|| {
             let totals = self.counted_totals(cells);
@@ -166,7 +176,7 @@ impl Ledgers {
                 sending.restart();
                 (sending.holder, sending.acknowledged.log) = (Some(holder), io.links.nonce());
             }
-            let page = book.next_summary_page(self.tuning.page_bytes, &mut tree.cells);
+            let page = book.next_summary_page(self.tuning.page_bytes, &mut tree.cells, io.disk);
             io.links.send_totals(holder, Message::Summary(book.id, page));
         }
     }

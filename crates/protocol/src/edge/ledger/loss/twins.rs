@@ -73,7 +73,8 @@ impl Book {
         let Some(held) = pending.get(id).filter(|_| id.digest.is_some()) else {
             return Runs::default();
         };
-        let (unfolded, own) = (self.unfolded(id.writer, &held.admitted), held.counted.with(fresh));
+        let (unfolded, own) =
+            (self.unfolded(id.writer, &held.admitted, disk), held.counted.with(fresh));
         if unfolded == own {
             return Runs::default();
         }
@@ -156,7 +157,8 @@ impl Ledgers {
             has_theirs &= self.admit(mate, id, runs, tree, io);
         }
         let held = self.pending.get(id).filter(|_| self.tells_admissions(mate, id));
-        let ours = held.map(|held| self.books[&id.ledger].unfolded(id.writer, &held.admitted));
+        let ours =
+            held.map(|held| self.books[&id.ledger].unfolded(id.writer, &held.admitted, io.disk));
         has_theirs
             && ours.is_none_or(|it| it.without(theirs.of_batch.iter()).without([folded]).is_empty())
     }
@@ -172,7 +174,8 @@ impl Ledgers {
     ) -> bool {
         let is_told = self.tells_admissions(mate, id);
         let Some(book) = self.books.get_mut(&id.ledger).filter(|_| is_told) else { return true };
-        let runs = book.unfolded(id.writer, &runs.iter().map(|it| it.within(id.run())).collect());
+        let runs =
+            book.unfolded(id.writer, &runs.iter().map(|it| it.within(id.run())).collect(), io.disk);
         let Some(held) = self.pending.get_mut(id) else { return runs.is_empty() };
         let admitted = held.admitted.with(&runs);
         if admitted == held.admitted {

@@ -387,7 +387,7 @@ impl Book {
             let (id, mut late) = (batch.id, batch.resolve(&mut tree.cells));
             late.retain(|it| {
                 let stamp = Run { after: it.seq.saturating_sub(1), last: it.seq };
-                marks.covers(id.writer, stamp) && !self.has_counted(id.writer, stamp)
+                marks.covers(id.writer, stamp) && !self.has_counted(id.writer, stamp, disk)
             });
             self.hear_orphans(late.iter().map(|it| (it.place, it.total)), tree);
             late.retain(|it| self.orphans.is_undecided(it.place, it.total));

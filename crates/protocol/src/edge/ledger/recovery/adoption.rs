@@ -22,7 +22,7 @@ use bytes::Bytes;
 
 use super::pact::{Pact, Pledge};
 use crate::{
-    EdgeId, LedgerId, Millis, Run, Span, WriterId,
+    EdgeId, LedgerId, Millis, Run, Span, Storage, WriterId,
     edge::{
         Io,
         ledger::{
@@ -96,7 +96,8 @@ impl Book {
         cells: &mut Cells,
         io: &mut Io,
     ) {
-        let is_short = ask.at_least.iter().any(|(it, span)| !self.has_counted(it, span.run()));
+        let is_short =
+            ask.at_least.iter().any(|(it, span)| !self.has_counted(it, span.run(), io.disk));
         let is_sealed_mate = self.past == Past::Sealed && self.mates.contains(&asker);
         if is_short && is_sealed_mate && self.awaited.insert(asker) {
             self.loosen_pact();
@@ -116,7 +117,9 @@ impl Book {
         let differs: Vec<_> =
             digests.map(|(at, mine)| ask.digests.get(at) != Some(&mine)).collect();
         let is_sent = |writer| differs[Marks::bucket(writer)];
-        let mut marks = Marks::from_iter(self.folded_marks().iter().filter(|it| is_sent(it.0)));
+        let mut marks = Marks::sized_for(self.folded_marks().len());
+        let buckets = (0..Marks::BUCKETS).filter(|&at| differs[at]);
+        marks.extend(self.folded_marks().walk(buckets, io.disk));
         let (mut totals, mut doubts) = (self.folded_totals(), self.folded_doubts().clone());
         let mut doubts_by_writer = self.doubts_by_writer().clone();
         doubts_by_writer.retain(|&writer, _| is_sent(writer));
@@ -197,8 +200,8 @@ impl Book {
         for (slot, total) in tree.cells.resolve(&answer.lost_totals) {
             *self.lost_totals.entry(slot) = total.max(self.lost_totals.get(slot));
         }
-        if self.lacks_some_of(answer) {
-            let ahead = self.marks_ahead_of(answer);
+        if self.lacks_some_of(answer, io.disk) {
+            let ahead = self.marks_ahead_of(answer, io.disk);
             if std::mem::take(&mut self.is_provisional) && !ahead.is_empty() {
                 // The mate has gone on without this book, perhaps from the summary alone.
                 return self.start_afresh(pending, tree, io);
@@ -211,7 +214,7 @@ impl Book {
             io.note("ledgers_adopted");
             self.replace_folded(answer, pending, tree, io);
         } else if self.may_fold() && answer.past == self.past && !self.is_provisional {
-            let ahead = self.marks_ahead_of(answer);
+            let ahead = self.marks_ahead_of(answer, io.disk);
             if self.must_ask_further(mate, &ahead) {
                 return;
             }
@@ -223,7 +226,7 @@ impl Book {
         self.end_comparison(mate, io.now);
         if self.is_provisional {
             // The mate is not covered until it has all that this book kept. The next ask tells it so.
-            let mut lacked = self.marks_ahead_of(answer);
+            let mut lacked = self.marks_ahead_of(answer, io.disk);
             lacked.retain(|&(it, mine)| !answer.applied.covers(it, mine.run()));
             if !lacked.is_empty() {
                 return self.ahead.extend(lacked);
@@ -260,8 +263,8 @@ impl Book {
         // The ticket tells this run's generations from an earlier run's.
         if (answer.ticket, answer.generation) == (self.talks.ticket, self.generation())
             && self.may_adopt_given_up()
-            && self.lacks_some_of(answer)
-            && self.marks_ahead_of(answer).is_empty()
+            && self.lacks_some_of(answer, io.disk)
+            && self.marks_ahead_of(answer, io.disk).is_empty()
         {
             io.note("given_up_ledgers_adopted");
             self.leave_behind(self.mates.clone());
@@ -269,10 +272,13 @@ impl Book {
         }
     }
 
-    fn lacks_some_of(&self, answer: &FoldedAnswer) -> bool {
+    fn lacks_some_of(&self, answer: &FoldedAnswer, disk: &mut dyn Storage) -> bool {
         // What a new book has counted under the mate's folded stamps may be a clone's.
         let is_new = !self.is_publishing() && self.folded_marks().is_empty();
-        answer.marks.iter().any(|(writer, span)| is_new || !self.has_counted(writer, span.run()))
+        answer
+            .marks
+            .iter()
+            .any(|(writer, span)| is_new || !self.has_counted(writer, span.run(), disk))
     }
 
     /// Only for an answer whose marks cover this keeper's folded ones.
@@ -292,7 +298,7 @@ impl Book {
         };
         self.spool_adopted(&answer.marks, pending, &mut tree.cells, io);
         for (writer, span) in answer.marks.iter() {
-            self.add_folded(writer, span);
+            self.add_adopted(writer, span, io.disk);
             self.set_doubts(writer, answer.doubts_by_writer.get(&writer).copied().unwrap_or(0));
         }
         let mut doubts = self.folded_doubts().clone();
@@ -310,11 +316,14 @@ impl Book {
     }
 
     /// The folded spans that a mate's answer does not cover.
-    fn marks_ahead_of(&self, answer: &FoldedAnswer) -> Vec<(WriterId, Span)> {
-        Vec::from_iter(self.folded_marks().iter().filter(|&(writer, mine)| {
-            answer.differs.get(Marks::bucket(writer)) != Some(&false)
-                && !answer.marks.covers(writer, mine.run())
-        }))
+    fn marks_ahead_of(
+        &self,
+        answer: &FoldedAnswer,
+        disk: &mut dyn Storage,
+    ) -> Vec<(WriterId, Span)> {
+        let buckets = (0..Marks::BUCKETS).filter(|&at| answer.differs.get(at) != Some(&false));
+        let spans = self.folded_marks().walk(buckets, disk);
+        spans.filter(|&(writer, mine)| !answer.marks.covers(writer, mine.run())).collect()
     }
 
     /// Has every mate asked afresh. Answers that are on their way no longer count.
@@ -331,8 +340,9 @@ impl Book {
         // One at a time, since each may void the other's pledge.
         for mate in Vec::from_iter(self.closing.keys().copied()) {
             let Some(mut closing) = self.closing.remove(&mate) else { continue };
-            let is_counted = |&mut (writer, run): &mut _| self.has_counted(writer, run);
-            while closing.marks.pop_if(is_counted).is_some() {
+            let mut is_counted =
+                |&mut (writer, run): &mut _| self.has_counted(writer, run, io.disk);
+            while closing.marks.pop_if(&mut is_counted).is_some() {
                 closing.expires = io.now + CLOSING_MS;
             }
             if closing.marks.is_empty() {

@@ -103,7 +103,7 @@ impl Ledgers {
                         || !io.links.is_heard(keeper, io.now))
                 {
                     check.ask_at = io.now + RETRY_MS;
-                    let page = marks.iter().skip(check.reached).take(PAGE_MARKS);
+                    let page = marks.walk_from(check.reached, io.disk).take(PAGE_MARKS);
                     let marks = page.map(|(writer, span)| (writer, span.run())).collect();
                     let ask = MarksMessage::Ask { nonce: check.nonce, marks };
                     io.send(keeper, Message::Marks(ledger, ask));
@@ -137,7 +137,7 @@ impl Ledgers {
             // The former keeper may have the only copy of what this one lacks for the export.
             (MarksMessage::Ask { .. }, Some(book), _) if book.refill.has_gaps() => {}
             (MarksMessage::Ask { nonce, marks }, Some(book), _) => {
-                if marks.iter().all(|&(writer, run)| book.has_counted(writer, run)) {
+                if marks.iter().all(|&(writer, run)| book.has_counted(writer, run, io.disk)) {
                     io.send(from, Message::Marks(ledger, MarksMessage::Reached { nonce }));
                 } else if book.may_adopt_given_up() {
                     io.send(from, Message::Marks(ledger, MarksMessage::Want(book.ask())));

@@ -45,7 +45,7 @@ impl Ledgers {
                 book.change_mates(mates, is_in_doubt(ledger), tree, io);
                 continue;
             }
-            let mut book = Book::new(ledger, mates, self.tuning.retained_bytes, io);
+            let mut book = Book::new(ledger, mates, &self.tuning, io);
             // A seat that comes back starts from what is still on the disk, as an old disk would.
             if let Some(GivenUp { book: old, .. }) = self.given_up.remove(&ledger) {
                 book.inherit(old);

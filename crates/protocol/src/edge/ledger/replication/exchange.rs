@@ -111,10 +111,10 @@ impl Ledgers {
     }
 
     /// Whether any offer only names a batch of this edge's ledgers that has not reached it.
-    pub fn lacks_any(&self, offers: &[Offered]) -> bool {
+    pub fn lacks_any(&self, offers: &[Offered], io: &mut Io) -> bool {
         offers.iter().any(|offer| {
             let &Offered::Id(id) = offer else { return false };
-            let is_uncounted = |book: &Book| !book.has_counted(id.writer, id.run());
+            let is_uncounted = |book: &Book| !book.has_counted(id.writer, id.run(), io.disk);
             self.books.get(&id.ledger).is_some_and(is_uncounted) && !self.holds(id)
         })
     }
@@ -178,7 +178,7 @@ impl Ledgers {
                     && self.books.get(&batch.id.ledger).is_some_and(Book::is_publishing);
                 let totals = is_answered.then(|| {
                     let under_seal = self.runs_under_seal(batch.id, &updates, &mut tree.cells);
-                    in_doubt = self.runs_in_doubt(batch.id, &under_seal);
+                    in_doubt = self.runs_in_doubt(batch.id, &under_seal, io.disk);
                     let slots = self.reflect(batch.id, &updates, tree);
                     let values = tree.totals_for(from, batch.id.ledger, &slots);
                     Entries::listed(updates.cells(), &values)
@@ -186,11 +186,13 @@ impl Ledgers {
                 (batch.id, forked, totals)
             }
         };
-        let standing = self.standing(id, forked);
+        let standing = self.standing(id, forked, io.disk);
         let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
         // A clone may have sent another body under the stamps of a device's batch.
-        let is_folded =
-            self.books.get(&id.ledger).is_some_and(|it| it.has_folded(id.writer, id.run()));
+        let is_folded = self
+            .books
+            .get(&id.ledger)
+            .is_some_and(|it| it.has_folded(id.writer, id.run(), io.disk));
         let on_disk = self.holds(id) || if id.digest.is_some() { is_folded } else { is_counted };
         self.note_holder(from, id, io);
         self.note_copy(id, tree, io.disk);
@@ -198,7 +200,7 @@ impl Ledgers {
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
         let folded = book
             .filter(|it| !it.behind.contains(&from))
-            .map_or(Run::default(), |it| it.folded_below(id.writer, id.last));
+            .map_or(Run::default(), |it| it.folded_below(id.writer, id.last, io.disk));
         let is_evidence =
             is_counted && on_disk && book.is_some_and(|book| book.gives_evidence_to(from));
         let is_unpublished = book.is_some_and(|book| !book.is_publishing());
@@ -345,7 +347,7 @@ impl Ledgers {
             return;
         };
         // A mate folds only what this keeper has counted, so this disk has gone back unnoticed.
-        if !book.has_counted(id.writer, folded) && book.awaited.insert(mate) {
+        if !book.has_counted(id.writer, folded, io.disk) && book.awaited.insert(mate) {
             io.note("ledgers_found_behind");
             book.loosen_pact();
             book.checkpoint(&mut tree.cells, io.disk);

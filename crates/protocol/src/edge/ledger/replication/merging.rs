@@ -227,8 +227,10 @@ impl Ledgers {
             return;
         };
         let id = batch.id;
-        let is_folded =
-            self.books.get(&id.ledger).is_some_and(|it| it.has_folded(id.writer, id.run()));
+        let is_folded = self
+            .books
+            .get(&id.ledger)
+            .is_some_and(|it| it.has_folded(id.writer, id.run(), io.disk));
         if is_folded || self.holds(id) && !parts.contains(&id) {
             return;
         }

@@ -94,11 +94,12 @@ impl Ledgers {
         batches: &[BatchId],
         slots: &[Slot],
         tree: &mut Tree,
+        disk: &mut dyn crate::Storage,
     ) -> bool {
         let is_withheld = batches.iter().any(|&id| self.withholds(id));
         let Some(book) = self.books.get_mut(&ledger).filter(|_| !is_withheld) else { return false };
         book.show(slots, tree);
-        book.is_publishing() && batches.iter().all(|id| book.has_counted(id.writer, id.run()))
+        book.is_publishing() && batches.iter().all(|id| book.has_counted(id.writer, id.run(), disk))
     }
 
     /// Raises the tree at `slots` to all that is safe.
