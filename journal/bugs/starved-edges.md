@@ -1,0 +1,12 @@
+# Edges that were starved of CPU gave stale answers
+
+These loads shared four or five cores with other work, on a machine whose load was up to 150. None is traced.
+
+| Build | Load | Result |
+|---|---|---|
+| `b61d631c` | `storm-with-faults.toml --edges 5 --scale 0.1 --stretch 0.5 --real-phones 20 --idle 0 --seed 9917` | 8,448 wrong lists. Those printed all kept one campaign, whose removal edge 1 had called *saved* some seconds before it was wiped. No impression was lost or doubled. |
+| `8556562a`, with changes that were not shipped | The same | One list that was called not current lacked an edit of 26 s before, and 5,233 syncs did not finish. A second run passed. |
+| `b61d631c` | 105 edges, 100 returns a second, seed 113 | Syncs stopped after 30 s. Lists that were called not current kept capped campaigns, and a count was read stale. |
+| With waves, before late edges sat them out | `scale/split-storm.toml` | The same after 12 s. |
+
+A saved edit may be lost with its only disk, and a list that is not current may be old. So the load tool, which knows nothing of starvation, may be asking more than is promised. But that is a guess: why the edit did not spread, and why syncs did not resume, are not known.
