@@ -5,6 +5,7 @@ use std::{path::Path, process::Command};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
+    earlier,
     shell::{self, cargo},
     tools,
 };
@@ -20,6 +21,9 @@ pub const PROGRAMS: &[(&str, &str)] = &[
     ("mkfs.btrfs", "btrfs-progs"),
     ("ip", "iproute2"),
     ("openssl", "openssl"),
+    ("/usr/sbin/nft", "nftables"),
+    ("strace", "strace"),
+    ("pg_ctlcluster", "postgresql"),
 ];
 
 pub fn run(words: &[String]) -> Result<()> {
@@ -28,6 +32,9 @@ pub fn run(words: &[String]) -> Result<()> {
     shell::run(&mut cargo(BUILD))?;
     let mut cases = Command::new("python3");
     cases.arg(shell::root().join("faults/run")).arg("--bin").arg(shell::target()?.join("release"));
+    if earlier::is_in_history() {
+        cases.env("BIN_B61D631C", earlier::build()?);
+    }
     shell::run(cases.args(words))
 }
 

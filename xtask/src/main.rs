@@ -3,6 +3,7 @@
 mod api;
 mod check;
 mod demo;
+mod earlier;
 mod faults;
 mod fuzz;
 mod javascript;
@@ -24,6 +25,9 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Chore {
+    /// Build an earlier release for the fault cases, as a step of `test`.
+    #[command(hide = true)]
+    BuildEarlier,
     /// Take phones offline, kill an edge, bring them back, and check every count.
     #[command(disable_help_flag = true)]
     Demo {
@@ -74,6 +78,7 @@ enum Chore {
 
 fn main() -> ExitCode {
     let outcome = match Chore::parse() {
+        Chore::BuildEarlier => earlier::build().map(drop),
         Chore::Demo { arguments } => demo::run(&arguments),
         Chore::Faults { words } => faults::run(&words),
         Chore::Fuzz(options) => fuzz::run(&options),

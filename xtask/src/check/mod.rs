@@ -17,7 +17,7 @@ use self::{
     steps::{Steps, side_by_side},
 };
 use crate::{
-    faults, javascript, python,
+    earlier, faults, javascript, python,
     shell::{self, cargo},
     tools,
 };
@@ -48,7 +48,7 @@ pub fn run() -> Result<()> {
         }
         steps.run_alone("doc examples", &mut cargo("test --workspace --doc --no-fail-fast"));
         if plan.runs(FAULT_CASES) {
-            steps.run_alone(FAULT_CASES, &mut xtask(&["faults", "--ci"])?);
+            steps.run_alone(FAULT_CASES, xtask(&["faults"])?.args(plan.arguments(FAULT_CASES)));
         }
     }
     let verdict = steps.verdict();
@@ -100,6 +100,9 @@ fn run_untimed(steps: &Steps, plan: &Plan) -> Result<Option<Programs>> {
     ];
     if plan.runs(FAULT_CASES) {
         chains.push(vec![("release build", cargo(faults::BUILD))]);
+        if earlier::is_in_history() {
+            chains.push(vec![("earlier release", xtask(&["build-earlier"])?)]);
+        }
     }
 
     let width = thread::available_parallelism()?.get().div_ceil(CORES_PER_STEP);

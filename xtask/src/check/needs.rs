@@ -5,7 +5,7 @@ use std::{cell::LazyCell, fmt, fs, path::Path, process::Command};
 use anyhow::Result;
 
 use super::{FAULT_CASES, SCRIPTS_LINTS};
-use crate::{faults, javascript, shell, tools};
+use crate::{earlier, faults, javascript, shell, tools};
 
 const CLI: &str = "crates/cli/tests/cli/main.rs";
 const LAB: &str = "crates/lab/tests/lab/main.rs";
@@ -33,6 +33,7 @@ enum Need {
     TargetOnDisk,
     VarTmpOnDisk,
     NamespacesAndLoopDevices,
+    History,
 }
 
 const POSTGRESQL: Need = Need::Programs(&[("pg_ctlcluster", "postgresql")]);
@@ -77,6 +78,7 @@ const NEEDS: &[(Tests, Need)] = &[
     (tests(TIMED, &[]), Need::TargetOnDisk),
     (tests(FAULT_CASES, &[]), Need::NamespacesAndLoopDevices),
     (tests(FAULT_CASES, &[]), Need::Programs(faults::PROGRAMS)),
+    (tests(FAULT_CASES, earlier::CASES), Need::History),
 ];
 
 /// How a machine falls short of a need.
@@ -104,6 +106,8 @@ impl Need {
             Self::NamespacesAndLoopDevices => {
                 faults::check_machine().err().map(|why| Lack::Other(why.to_string()))
             }
+            Self::History => (!earlier::is_in_history())
+                .then(|| Lack::Other("they need a clone with the whole history".into())),
         })
     }
 }
