@@ -7,17 +7,22 @@
 //! Invariant: every value ends in a checksum of itself and its key, and none is returned unchecked.
 //! A search that a damaged key leads astray ends beside that key. So wherever a read finds nothing,
 //! it checks the entries on both sides, and damage never passes for absence.
+//! The checksums add up to the [`Manifest`]'s sum, so no older version of a page passes the check at open.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::num::Wrapping;
 use std::path::Path;
 
 use driftwood_protocol::{STORAGE_VERSIONS, version_by_records};
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, OpenFlags, Params, Row};
+use rusqlite::{Connection, OpenFlags, Params, Row, params_from_iter};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::manifest::{MANIFEST_KEY, Manifest};
 use crate::version::StoredVersion;
+use crate::witness::{HEAD_KEY, Head};
 use crate::{Held, StoreError, folder, log, pages};
 
 pub(crate) const FILE_NAME: &str = "driftwood.db";
@@ -58,7 +63,13 @@ const SCHEMA: &str = "
 pub(crate) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]);
 
 /// The connection. Calls join the open transaction, if [`Self::begin`] has started one.
-pub(crate) struct Database(Connection);
+pub(crate) struct Database {
+    connection: Connection,
+    /// The sum of the entries' checksums when it was opened, for as long as no manifest has that.
+    opened_sum: Wrapping<u64>,
+    /// What the open transaction has added to that sum.
+    added_sum: Cell<Wrapping<u64>>,
+}
 
 impl Database {
     /// Opens or creates the database, and checks all of it.
@@ -67,15 +78,15 @@ impl Database {
         if !folder.join(FILE_NAME).exists() && !log::path(folder).exists() {
             Self::create(folder)?;
         }
-        let database = Self::connect(folder)?;
+        let mut database = Self::connect(folder)?;
         if database.number("SELECT count(*) FROM sqlite_schema")? == 0 {
-            lay_out(&database.0)?;
+            lay_out(&database.connection)?;
         } else if let found = database.version()?
             && !STORAGE_VERSIONS.contains(&found)
         {
             return Err(StoreError::Format { found });
         }
-        database.0.execute_batch(SETTINGS)?;
+        database.connection.execute_batch(SETTINGS)?;
         // The check reads each page about once, so a cache would only take memory.
         database.limit_cache(CHECK_CACHE_KIB)?;
         database.verify()?;
@@ -103,12 +114,47 @@ impl Database {
 
     /// Checks nothing.
     pub(crate) fn connect(folder: &Path) -> Result<Self, StoreError> {
-        let (path, flags) = (folder.join(FILE_NAME), OpenFlags::default());
-        Ok(Self(Connection::open_with_flags_and_vfs(path, flags, pages::checked())?))
+        Self::connect_to(&folder.join(FILE_NAME))
+    }
+
+    pub(crate) fn connect_to(path: &Path) -> Result<Self, StoreError> {
+        let flags = OpenFlags::default();
+        let connection = Connection::open_with_flags_and_vfs(path, flags, pages::checked())?;
+        Ok(Self { connection, opened_sum: Wrapping(0), added_sum: Cell::default() })
+    }
+
+    pub(crate) fn head(&self) -> Result<Option<Head>, StoreError> {
+        Ok(self.get(HEAD_KEY)?.and_then(|bytes| Head::decode(&bytes)))
+    }
+
+    /// The manifest of the last commit, whose id is `head`, with the sum that the open transaction leaves.
+    pub(crate) fn manifest(&self, head: Option<u128>) -> Result<Manifest, StoreError> {
+        let stored = self.get(MANIFEST_KEY)?.and_then(|bytes| Manifest::decode(&bytes));
+        let mut manifest = stored.unwrap_or_default();
+        if Some(manifest.head) != head {
+            (manifest.sum, manifest.has_redo_log) = (self.opened_sum, false);
+        }
+        manifest.sum += self.added_sum.get();
+        Ok(manifest)
+    }
+
+    /// It must be the transaction's last write.
+    pub(crate) fn set_manifest(&self, manifest: Manifest) -> Result<(), StoreError> {
+        self.put(MANIFEST_KEY, &manifest.encode()).map(drop)
+    }
+
+    /// Commits only whether a redo log belongs to the folder. The open transaction must have written nothing.
+    pub(crate) fn declare_redo_log(&self, has_redo_log: bool) -> Result<(), StoreError> {
+        self.roll_back()?;
+        self.begin()?;
+        if let Some(Head { id: head, .. }) = self.head()? {
+            self.set_manifest(Manifest { head, has_redo_log, ..self.manifest(Some(head))? })?;
+        }
+        self.commit()
     }
 
     pub(crate) fn version(&self) -> Result<u32, StoreError> {
-        let stored = StoredVersion::read(&self.0)?;
+        let stored = StoredVersion::read(&self.connection)?;
         if !stored.lacks_copy() {
             return Ok(stored.get());
         }
@@ -118,13 +164,13 @@ impl Database {
 
     /// Like any write, it is part of the open transaction.
     pub(crate) fn set_current_version(&self) -> Result<(), StoreError> {
-        Ok(StoredVersion::CURRENT.write(&self.0)?)
+        Ok(StoredVersion::CURRENT.write(&self.connection)?)
     }
 
     /// Writes a damaged version or copy anew, before the other is damaged too. On a full disk that
     /// waits for a later open. No transaction may be open.
     pub(crate) fn mend_version(&self) -> Result<(), StoreError> {
-        if StoredVersion::read(&self.0)?.needs_mending() {
+        if StoredVersion::read(&self.connection)?.needs_mending() {
             self.begin()?;
             _ = self.set_current_version().and_then(|()| self.commit());
         }
@@ -133,27 +179,38 @@ impl Database {
 
     /// Whether a transaction that outgrows the cache may write to the log before it commits.
     pub(crate) fn allow_spilling(&self, is_allowed: bool) -> Result<(), StoreError> {
-        Ok(self.0.pragma_update(None, "cache_spill", is_allowed)?)
+        Ok(self.connection.pragma_update(None, "cache_spill", is_allowed)?)
     }
 
     pub(crate) fn is_in_transaction(&self) -> bool {
-        !self.0.is_autocommit()
+        !self.connection.is_autocommit()
     }
 
     /// Finds damage before the replica has said anything, by looking at every entry once.
-    fn verify(&self) -> Result<(), StoreError> {
-        check_pages(&self.0)?;
+    fn verify(&mut self) -> Result<(), StoreError> {
+        check_pages(&self.connection)?;
         // The first page has no checksum. A flipped bit there can change a trigger, or forbid writes.
-        let mut schema = self.0.prepare("SELECT sql FROM sqlite_schema")?;
+        let mut schema = self.connection.prepare("SELECT sql FROM sqlite_schema")?;
         let is_ours = |row: &Row| Ok(row.get_ref(0)?.as_str().is_ok_and(|it| SCHEMA.contains(it)));
         let statements = schema.query_map([], is_ours)?.collect::<Result<Vec<_>, _>>()?;
         if statements != vec![true; SCHEMA.matches("CREATE").count()] {
             return Err(damaged("its schema has changed"));
         }
-        if self.0.is_readonly("main")? {
+        if self.connection.is_readonly("main")? {
             return Err(StoreError::Database("it is read-only".into()));
         }
-        self.select("SELECT key, value FROM entries", [], &mut |_, _| {})
+        self.opened_sum = self.sum("SELECT key, value FROM entries", [])?;
+        let manifest = self.manifest(self.head()?.map(|it| it.id))?;
+        match manifest.sum == self.opened_sum {
+            true => Ok(()),
+            false => Err(damaged("a part of it is older than the rest")),
+        }
+    }
+
+    fn sum(&self, sql: &str, params: impl Params) -> Result<Wrapping<u64>, StoreError> {
+        let mut sum = Wrapping(0);
+        self.select(sql, params, &mut |key, value| sum += summand(key, value))?;
+        Ok(sum)
     }
 
     /// Adds every entry that can be found to `entries`, with an empty value if it is damaged.
@@ -164,7 +221,7 @@ impl Database {
         // A damaged page ends a scan, so there is one from each end.
         for order in ["ASC", "DESC"] {
             let sql = format!("SELECT key, value FROM entries ORDER BY key {order}");
-            let mut statement = self.0.prepare(&sql)?;
+            let mut statement = self.connection.prepare(&sql)?;
             let mut rows = statement.query([])?;
             while let Some(row) = unless_damaged(rows.next().map_err(Into::into))?.flatten() {
                 let Ok(key) = blob(row, 0) else { continue };
@@ -202,13 +259,13 @@ impl Database {
 
     /// Whether there is an entry under `key`. Its value is not read.
     pub(crate) fn has(&self, key: &[u8]) -> Result<bool, StoreError> {
-        Ok(self.0.prepare_cached("SELECT 1 FROM entries WHERE key = ?")?.exists([key])?)
+        Ok(self.connection.prepare_cached("SELECT 1 FROM entries WHERE key = ?")?.exists([key])?)
     }
 
     /// The first `limit` keys under `prefix`.
     pub(crate) fn keys(&self, prefix: &[u8], limit: usize) -> Result<Vec<Vec<u8>>, StoreError> {
         let sql = "SELECT key FROM entries WHERE key >= ? ORDER BY key";
-        let mut statement = self.0.prepare_cached(sql)?;
+        let mut statement = self.connection.prepare_cached(sql)?;
         let keys = statement.query_and_then([prefix], |row| Ok(blob(row, 0)?.to_vec()))?;
         let is_beyond =
             |key: &Result<Vec<u8>, _>| key.as_ref().is_ok_and(|it| !it.starts_with(prefix));
@@ -227,7 +284,7 @@ impl Database {
             "SELECT key, value FROM entries WHERE key < ? ORDER BY key DESC LIMIT 1",
             "SELECT key, value FROM entries WHERE key >= ? ORDER BY key LIMIT 1",
         ] {
-            let mut statement = self.0.prepare_cached(sql)?;
+            let mut statement = self.connection.prepare_cached(sql)?;
             let mut rows = statement.query([key])?;
             let Some(row) = rows.next()? else { continue };
             let neighbour = blob(row, 0)?;
@@ -242,6 +299,8 @@ impl Database {
     /// Like the other writes, returns the number of entries changed.
     pub(crate) fn put(&self, key: &[u8], value: &[u8]) -> Result<usize, StoreError> {
         let upsert = "INSERT INTO entries VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2";
+        let replaced = self.sum("SELECT key, value FROM entries WHERE key = ?", [key])?;
+        self.added_sum.update(|sum| sum - replaced + summand(key, value));
         let checksummed = [value, &checksum(key, value)].concat();
         if key.len() + value.len() <= SMALL_BYTES_MAX {
             return self.execute(upsert, (key, checksummed));
@@ -249,23 +308,30 @@ impl Database {
         let insert = "INSERT INTO large VALUES \
             (((((SELECT ifnull(max(id), 0) FROM large) >> ?1) + 1) << ?1) + ?2, ?3)";
         self.execute(insert, (KEY_CHECK_BITS, key_check(key), checksummed))?;
-        self.execute(upsert, (key, self.0.last_insert_rowid()))
+        self.execute(upsert, (key, self.connection.last_insert_rowid()))
     }
 
     pub(crate) fn delete(&self, key: &[u8]) -> Result<usize, StoreError> {
-        self.execute("DELETE FROM entries WHERE key = ?", [key])
+        self.delete_where("key = ?", &[key])
     }
 
     pub(crate) fn delete_prefix(&self, prefix: &[u8]) -> Result<usize, StoreError> {
         match end_of(prefix) {
-            Some(end) => {
-                self.execute("DELETE FROM entries WHERE key >= ? AND key < ?", [prefix, &end])
-            }
-            None => self.execute("DELETE FROM entries WHERE key >= ?", [prefix]),
+            Some(end) => self
+                .delete_where("key >= ? AND key < ? AND key <> ?", &[prefix, &end, MANIFEST_KEY]),
+            None => self.delete_where("key >= ? AND key <> ?", &[prefix, MANIFEST_KEY]),
         }
     }
 
+    fn delete_where(&self, test: &str, keys: &[&[u8]]) -> Result<usize, StoreError> {
+        let select = format!("SELECT key, value FROM entries WHERE {test}");
+        let deleted = self.sum(&select, params_from_iter(keys))?;
+        self.added_sum.update(|sum| sum - deleted);
+        self.execute(&format!("DELETE FROM entries WHERE {test}"), params_from_iter(keys))
+    }
+
     pub(crate) fn begin(&self) -> Result<(), StoreError> {
+        self.added_sum.take();
         self.execute("BEGIN", []).map(drop)
     }
 
@@ -291,7 +357,7 @@ impl Database {
     pub(crate) fn shrink(&self) -> Result<bool, StoreError> {
         let excess = self.number("PRAGMA freelist_count")?.saturating_sub(FREE_PAGES_MAX);
         if excess > 0 {
-            self.0.pragma(None, "incremental_vacuum", SHRINK_PAGES, |_| Ok(()))?;
+            self.connection.pragma(None, "incremental_vacuum", SHRINK_PAGES, |_| Ok(()))?;
         }
         Ok((1..=SHRINK_PAGES).contains(&excess))
     }
@@ -299,18 +365,22 @@ impl Database {
     /// Syncs the log, whose tail a crashed process may have left unsynced, and folds it into the
     /// database so that its room can be used again. A full disk may prevent the second half.
     pub(crate) fn checkpoint(&self) {
-        let _ = self.0.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
+        let _ = self.connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)");
     }
 
     pub(crate) fn limit_cache(&self, kib: u32) -> Result<(), StoreError> {
-        Ok(self.0.pragma_update(None, "cache_size", -i64::from(kib))?)
+        Ok(self.connection.pragma_update(None, "cache_size", -i64::from(kib))?)
     }
 
     pub(crate) fn limit_log(&self, kib: u32) -> Result<(), StoreError> {
         let bytes = i64::from(kib) << 10;
-        self.0.pragma_update(None, "wal_autocheckpoint", bytes / PAGE_BYTES.cast_signed())?;
+        self.connection.pragma_update(
+            None,
+            "wal_autocheckpoint",
+            bytes / PAGE_BYTES.cast_signed(),
+        )?;
         // With room for the commit that passes the limit, as growing a file makes its sync dearer.
-        Ok(self.0.pragma_update(None, "journal_size_limit", bytes + bytes / 4)?)
+        Ok(self.connection.pragma_update(None, "journal_size_limit", bytes + bytes / 4)?)
     }
 
     /// Gives back the free pages if they come to more than `spare_kib`, and likewise the log.
@@ -321,7 +391,7 @@ impl Database {
         if has_spare_pages {
             // A few at a time, because the pages that take their places pass through the log.
             for _ in 0..free_pages.div_ceil(SHRINK_PAGES) {
-                self.0.pragma(None, "incremental_vacuum", SHRINK_PAGES, |_| Ok(()))?;
+                self.connection.pragma(None, "incremental_vacuum", SHRINK_PAGES, |_| Ok(()))?;
             }
         }
         if has_spare_pages || self.log_bytes() > spare_bytes {
@@ -332,27 +402,28 @@ impl Database {
 
     /// Builds the database anew in memory, and writes it over the old one.
     pub(crate) fn scrub(&self) -> Result<(), StoreError> {
-        self.0.execute_batch("VACUUM")?;
+        self.connection.execute_batch("VACUUM")?;
         self.empty_log()
     }
 
     /// Folds the log into the database, and gives back its room.
     pub(crate) fn empty_log(&self) -> Result<(), StoreError> {
-        Ok(self.0.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+        Ok(self.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
     }
 
     pub(crate) fn log_bytes(&self) -> u64 {
-        let log = self.0.path().and_then(|path| std::fs::metadata(format!("{path}-wal")).ok());
+        let log =
+            self.connection.path().and_then(|path| std::fs::metadata(format!("{path}-wal")).ok());
         log.map_or(0, |log| log.len())
     }
 
     pub(crate) fn limit_size(&self, bytes: u64) -> Result<(), StoreError> {
         let pages = (bytes / PAGE_BYTES).clamp(1, u64::from(u32::MAX - 1)) as u32;
-        Ok(self.0.pragma_update(None, "max_page_count", pages)?)
+        Ok(self.connection.pragma_update(None, "max_page_count", pages)?)
     }
 
     fn select(&self, sql: &str, params: impl Params, visit: Visit) -> Result<(), StoreError> {
-        let mut statement = self.0.prepare_cached(sql)?;
+        let mut statement = self.connection.prepare_cached(sql)?;
         let mut rows = statement.query(params)?;
         while let Some(row) = rows.next()? {
             self.visit(row, visit)?;
@@ -363,7 +434,8 @@ impl Database {
     fn visit(&self, entry: &Row, visit: Visit) -> Result<(), StoreError> {
         let key = blob(entry, 0)?;
         if let ValueRef::Integer(id) = entry.get_ref(1)? {
-            let mut statement = self.0.prepare_cached("SELECT value FROM large WHERE id = ?")?;
+            let mut statement =
+                self.connection.prepare_cached("SELECT value FROM large WHERE id = ?")?;
             let mut rows = statement.query([id])?;
             let row = rows.next()?.ok_or_else(|| damaged("a value is missing"))?;
             visit(key, verify_checksum(key, blob(row, 0)?)?);
@@ -374,11 +446,11 @@ impl Database {
     }
 
     fn execute(&self, sql: &str, params: impl Params) -> Result<usize, StoreError> {
-        Ok(self.0.prepare_cached(sql)?.execute(params)?)
+        Ok(self.connection.prepare_cached(sql)?.execute(params)?)
     }
 
     fn number(&self, sql: &str) -> Result<u32, StoreError> {
-        Ok(self.0.prepare_cached(sql)?.query_row([], |row| row.get(0))?)
+        Ok(self.connection.prepare_cached(sql)?.query_row([], |row| row.get(0))?)
     }
 }
 
@@ -424,6 +496,11 @@ fn checksum(key: &[u8], value: &[u8]) -> [u8; 4] {
     (xxh3_64_with_seed(value, xxh3_64(key)) as u32).to_le_bytes()
 }
 
+/// What an entry adds to the manifest's sum.
+fn summand(key: &[u8], value: &[u8]) -> Wrapping<u64> {
+    Wrapping(if key == MANIFEST_KEY { 0 } else { u32::from_le_bytes(checksum(key, value)).into() })
+}
+
 fn key_check(key: &[u8]) -> i64 {
     (xxh3_64(key) % (1 << KEY_CHECK_BITS)).cast_signed()
 }
@@ -460,7 +537,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let database = Database::open(folder.path()).unwrap();
         for pragma in ["fullfsync", "checkpoint_fullfsync"] {
-            let is_on: bool = database.0.pragma_query_value(None, pragma, |it| it.get(0)).unwrap();
+            let is_on: bool =
+                database.connection.pragma_query_value(None, pragma, |it| it.get(0)).unwrap();
             assert!(is_on, "{pragma}");
         }
     }

@@ -9,6 +9,7 @@ mod folder;
 mod held;
 mod lock;
 mod log;
+mod manifest;
 mod pages;
 mod redo;
 mod salvage;

@@ -2,7 +2,9 @@
 //!
 //! SQLite takes the first bad frame for the log's end, and silently drops every commit from there on.
 //! A crash tears only a commit that was not yet synced. So the frame is damaged if its commit is
-//! followed by another, or if the witness has heard of it.
+//! followed by another, or if the witness or the redo log has heard of it.
+//!
+//! Invariant: only what fits a checksum is evidence. A torn frame may have any sector from the log's last round.
 //! See <https://sqlite.org/fileformat.html#the_write_ahead_log>. Cost: one pass over the log.
 
 use std::fs::File;
@@ -10,14 +12,19 @@ use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use crate::StoreError;
-use crate::database::FILE_NAME;
+use crate::database::{FILE_NAME, entry_at};
+use crate::manifest::{MANIFEST_KEY, Manifest};
 use crate::pages::PAGE_BYTES;
+use crate::witness::{HEAD_KEY, Head};
 
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES as usize;
 /// As the first bytes of a log whose checksums add up little-endian words.
 const LITTLE_ENDIAN_MAGIC: [u8; 4] = [0x37, 0x7f, 0x06, 0x82];
+/// As the first byte of a page that is a leaf of `entries`.
+const LEAF: u8 = 0x0a;
+const LEAF_HEADER_BYTES: usize = 8;
 
 /// What lies beyond the last commit that SQLite will take.
 #[derive(Default)]
@@ -26,17 +33,47 @@ pub(crate) struct Tail {
     start: u64,
     /// Some commit in it is followed by the start of another.
     pub(crate) has_synced_commit: bool,
-    /// It mentions one of the ids that were asked about, or may: without the log's header, and the
-    /// salt in that, nothing says which frames are of the log.
-    pub(crate) has_id: bool,
+    /// There are frames behind a bad header, which is synced before the first of its round is written.
+    pub(crate) lacks_header: bool,
+    /// The ids of the heads in its pages, and the manifests. They may be of earlier commits, or unfinished ones.
+    heads: Vec<u128>,
+    manifests: Vec<Manifest>,
+}
+
+impl Tail {
+    /// Whether it has part of a commit with one of these `ids`.
+    pub(crate) fn has_any(&self, ids: &[u128]) -> bool {
+        let named = self.manifests.iter().map(|it| &it.head);
+        self.heads.iter().chain(named).any(|id| ids.contains(id))
+    }
+
+    /// Whether a commit after the one with this `number` had been synced. The redo log rests on `base`.
+    pub(crate) fn proves_loss_after(&self, number: u64, base: Option<u128>) -> bool {
+        let mut later = self.manifests.iter().filter(|it| it.number > number);
+        later.any(|it| it.number > number + 1 || Some(it.head) == base || self.lacks_header)
+    }
+
+    /// Looks only where a leaf says that its entries begin, since a user's value may have any bytes.
+    fn note_page(&mut self, page: &[u8]) {
+        let count = u16::from_be_bytes([page[3], page[4]]);
+        let places = page[LEAF_HEADER_BYTES..].as_chunks().0.iter().take(count.into());
+        for place in places.filter(|_| page[0] == LEAF) {
+            // A cell as small as those gives its length in one byte.
+            match page.get(usize::from(u16::from_be_bytes(*place)) + 1..).and_then(entry_at) {
+                Some((HEAD_KEY, head)) => self.heads.extend(Head::decode(head).map(|it| it.id)),
+                Some((MANIFEST_KEY, manifest)) => self.manifests.extend(Manifest::decode(manifest)),
+                _ => {}
+            }
+        }
+    }
 }
 
 pub(crate) fn path(folder: &Path) -> PathBuf {
     folder.join(format!("{FILE_NAME}-wal"))
 }
 
-pub(crate) fn tail(folder: &Path, ids: &[u128]) -> Result<Tail, StoreError> {
-    match File::open(path(folder)).and_then(|file| read_tail(BufReader::new(file), ids)) {
+pub(crate) fn tail(folder: &Path) -> Result<Tail, StoreError> {
+    match File::open(path(folder)).and_then(|file| read_tail(BufReader::new(file))) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Tail::default()),
         tail => tail.map_err(StoreError::at(path(folder))),
     }
@@ -44,13 +81,13 @@ pub(crate) fn tail(folder: &Path, ids: &[u128]) -> Result<Tail, StoreError> {
 
 /// Gives up the commits that damage has cut off, so that the folder opens with those before them.
 pub(crate) fn cut(folder: &Path) -> Result<(), StoreError> {
-    let Tail { start, has_synced_commit: true, .. } = tail(folder, &[])? else { return Ok(()) };
+    let Tail { start, has_synced_commit: true, .. } = tail(folder)? else { return Ok(()) };
     let file = File::options().write(true).open(path(folder));
     let cut = file.and_then(|file| file.set_len(start).and_then(|()| file.sync_all()));
     cut.map_err(StoreError::at(path(folder)))
 }
 
-fn read_tail(mut log: impl Read, ids: &[u128]) -> io::Result<Tail> {
+fn read_tail(mut log: impl Read) -> io::Result<Tail> {
     let (mut tail, mut header, mut frame) = (Tail::default(), [0; HEADER_BYTES], [0; FRAME_BYTES]);
     if !fill(&mut log, &mut header)? {
         return Ok(tail);
@@ -73,18 +110,15 @@ fn read_tail(mut log: impl Read, ids: &[u128]) -> io::Result<Tail> {
             let sum = checksum(before, &frame[..8], is_big_endian);
             checksum(sum, &frame[FRAME_HEADER_BYTES..], is_big_endian) == frame[16..24]
         };
-        let is_commit = frame[4..8] != [0; 4];
+        let is_commit = is_sound && frame[4..8] != [0; 4];
         before.copy_from_slice(&frame[16..24]);
         is_intact &= is_sound;
         if is_intact && is_commit {
-            (tail.start, tail.has_id) = (end, false);
-        } else if frame[8..12] == salt[..4] || frame[12..16] == salt[4..] {
-            // Half will do, since the damage may be in the other.
-            let is_id = |bytes: &[u8]| ids.iter().any(|id| bytes == id.to_le_bytes());
-            tail.has_id |= frame.windows(size_of::<u128>()).any(is_id);
+            tail = Tail { start: end, ..Tail::default() };
+        } else {
+            tail.note_page(&frame[FRAME_HEADER_BYTES..]);
         }
-        // The header is synced before the first frame is written.
-        tail.has_id |= !has_header && frame != [0; FRAME_BYTES];
+        tail.lacks_header |= !has_header && frame != [0; FRAME_BYTES];
         tail.has_synced_commit |= is_sound && follows_lost_commit;
         follows_lost_commit = is_commit && !is_intact;
     }

@@ -6,6 +6,9 @@
 //!
 //! Invariant: a record names the database's last commit as its *base*, and counts only beside that.
 //! Each begins a block, so a write that a crash tears harms no earlier one. See `journal/redo-log.md`.
+//!
+//! Invariant: before a record is written, the synced file has room for it and a block more, and is not all zeros.
+//! So no crash leaves a file that looks cut short.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -61,6 +64,8 @@ pub struct Replay {
     pub has_gap: bool,
     /// After the sound records there is part of one whose commit was asked about.
     pub has_damaged_commit: bool,
+    /// The file is blank, or ends within a record or a block after it, so later records may be gone.
+    pub is_cut: bool,
 }
 
 impl RedoLog {
@@ -93,27 +98,44 @@ impl RedoLog {
     }
 
     /// Makes `writes` durable as the commit `id`. Says whether there was room for them.
-    pub(crate) fn append(&mut self, id: u128, writes: &Held) -> Result<bool, StoreError> {
+    /// It calls `declare` once the file is on disk, and before the record is.
+    pub(crate) fn append(
+        &mut self,
+        id: u128,
+        writes: &Held,
+        declare: impl FnOnce() -> Result<(), StoreError>,
+    ) -> Result<bool, StoreError> {
         let Some(base) = self.base else { return Ok(false) };
-        encode(name(base, id), writes, self.end, &mut self.record);
-        let end = self.end + self.record.len();
-        if end > FILE_BYTES_MAX {
+        let mut record = std::mem::take(&mut self.record);
+        encode(name(base, id), writes, self.end, &mut record);
+        let end = self.end + record.len();
+        if end >= FILE_BYTES_MAX {
             return Ok(false);
         }
-        if end > self.file_bytes {
-            self.record.resize(end.next_multiple_of(GROWTH_BYTES) - self.end, 0);
-        }
-        if let Err(error) = self.write_record() {
+        self.suspend();
+        let path = self.folder.join(FILE_NAME);
+        self.grow_to(end + BLOCK_BYTES).map_err(StoreError::at(&path))?;
+        declare()?;
+        if let Err(error) = self.write(self.end, &record) {
             // If only its sync has failed, the record is whole, and the next start would find it.
-            self.record = vec![0; BLOCK_BYTES];
-            (_, self.base) = (self.write_record(), None);
-            return Err(StoreError::at(self.folder.join(FILE_NAME))(error));
+            _ = self.write(self.end, &[0; BLOCK_BYTES]);
+            return Err(StoreError::at(path)(error));
         }
-        self.end = end;
+        (self.base, self.end, self.record) = (Some(base), end, record);
         Ok(true)
     }
 
-    fn write_record(&mut self) -> io::Result<()> {
+    fn grow_to(&mut self, bytes: usize) -> io::Result<()> {
+        if bytes > self.file_bytes {
+            let file_bytes = bytes.next_multiple_of(GROWTH_BYTES);
+            let filling = [&vec![0; file_bytes - self.file_bytes - 1][..], &[1]].concat();
+            self.write(self.file_bytes, &filling)?;
+            self.file_bytes = file_bytes;
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, at: usize, bytes: &[u8]) -> io::Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
             None => {
@@ -122,11 +144,9 @@ impl RedoLog {
                 self.file.insert(file)
             }
         };
-        file.seek(SeekFrom::Start(self.end as u64))?;
-        file.write_all(&self.record)?;
-        file.sync_data()?;
-        self.file_bytes = self.file_bytes.max(self.end + self.record.len());
-        Ok(())
+        file.seek(SeekFrom::Start(at as u64))?;
+        file.write_all(bytes)?;
+        file.sync_data()
     }
 
     /// Takes no record until it is restarted, since the database may have a commit that it does not know.
@@ -162,6 +182,9 @@ impl Replay {
         let rest = bytes.get(replay.end..).unwrap_or_default();
         let is_named = |&id| memchr::memmem::find(rest, &name(base, id)).is_some();
         replay.has_damaged_commit = ids.iter().any(is_named);
+        let next_bytes = claimed_bytes(rest, base).unwrap_or(0);
+        replay.is_cut = rest.len() < next_bytes.saturating_add(BLOCK_BYTES)
+            || bytes.iter().all(|&byte| byte == 0);
         replay
     }
 }
@@ -181,6 +204,14 @@ fn encode(name: Name, writes: &Held, start: usize, record: &mut Vec<u8>) {
     let frame = [xxh3_64_with_seed(body, start as u64), body.len() as u64].map(u64::to_le_bytes);
     record[..FRAME_BYTES].copy_from_slice(frame.as_flattened());
     record.resize(record.len().next_multiple_of(BLOCK_BYTES), 0);
+}
+
+/// The length that the record at the start of `bytes` gives itself, if it names this `base`.
+/// The two are in one sector, which a crash does not tear.
+fn claimed_bytes(bytes: &[u8], base: u128) -> Option<usize> {
+    let (length, body) = bytes.get(size_of::<u64>()..)?.split_first_chunk()?;
+    let length = usize::try_from(u64::from_le_bytes(*length)).ok()?;
+    body.starts_with(&base.to_le_bytes()).then_some(length.saturating_add(FRAME_BYTES))
 }
 
 /// The record at `start` and where the next begins, if it is sound and has this `base`.

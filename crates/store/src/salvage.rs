@@ -10,6 +10,7 @@ use driftwood_protocol::{MemoryStorage, STORAGE_VERSION};
 
 use crate::database::{Database, FILE_NAME, entry_at, unless_damaged};
 use crate::lock::{self, LockedFile};
+use crate::manifest::is_reserved;
 use crate::version::{APPLICATION_ID, StoredVersion, USER_VERSION};
 use crate::{StoreError, folder, log, pages, spare};
 
@@ -85,7 +86,7 @@ impl<'a> Wreck<'a> {
     /// The storage version, and every entry that can be found. A damaged one has an empty value, and its
     /// key may be wrong.
     pub fn read(&self) -> Result<(u32, MemoryStorage), StoreError> {
-        if log::tail(self.folder, &[])?.has_synced_commit {
+        if log::tail(self.folder)?.has_synced_commit {
             return Err(StoreError::DamagedLog);
         }
         let (database, mut entries) = (Database::connect(self.folder)?, MemoryStorage::default());
@@ -114,7 +115,7 @@ impl<'a> Wreck<'a> {
         fs::create_dir(&beside).map_err(StoreError::at(&beside))?;
         let database = Database::open(&beside)?;
         database.begin()?;
-        for (key, value) in entries.0.iter().filter(|(key, _)| !key.is_empty()) {
+        for (key, value) in entries.0.iter().filter(|(key, _)| !is_reserved(key)) {
             database.put(key, value)?;
         }
         database.commit()?;

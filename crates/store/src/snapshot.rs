@@ -20,7 +20,7 @@ pub fn snapshot(folder: &Path, file: &Path) -> Result<(), StoreError> {
     // The copy would be sound, and lack the rows that a damaged page hides.
     check_pages(&connection)?;
     connection.execute("VACUUM INTO CAST(? AS TEXT)", [file.as_os_str().as_encoded_bytes()])?;
-    Ok(())
+    Database::connect_to(file)?.declare_redo_log(false)
 }
 
 /// Checks every record of the [`SNAPSHOT_FILE`] in `folder`.

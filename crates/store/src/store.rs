@@ -18,13 +18,12 @@ use driftwood_protocol::{OpenError, STORAGE_VERSION, Start, Storage, migrate};
 
 use crate::database::{Database, Visit};
 use crate::lock::{self, LockedFile};
+use crate::manifest::{Manifest, is_reserved};
 use crate::redo::RedoLog;
 use crate::version::refuse_newer;
-use crate::witness::{self, Head, Term, Witness, WitnessFlaw};
+use crate::witness::{self, HEAD_KEY, Head, Term, Witness, WitnessFlaw};
 use crate::{Held, Seat, StoreError, folder, log};
 
-/// The empty key is in none of the protocol's spaces, so the store keeps its [`Head`] there.
-const HEAD_KEY: &[u8] = &[];
 /// A transaction that writes more than this goes straight to the database.
 const BUFFERED_BYTES_MAX: usize = 2 << 20;
 /// So does one that deletes so many of the database's keys at once.
@@ -52,6 +51,8 @@ pub struct Store {
     /// The id of the database's last commit.
     database_head: Option<u128>,
     redo: RedoLog,
+    /// The manifest is known to say that the folder has a redo log. Until then that takes no record.
+    is_redo_declared: bool,
     /// What is committed, and only in the redo log.
     logged: Held,
     is_busy: bool,
@@ -116,16 +117,15 @@ impl Store {
             return Err(newer);
         }
         let witness = Witness::open(&options.witness_folder, &folder, seat)?;
-        let synced_ids =
-            Vec::from_iter(witness.readings().into_iter().chain(RedoLog::base_in(&folder)));
-        let tail = log::tail(&folder, &synced_ids)?;
+        let (tail, witnessed) = (log::tail(&folder)?, witness.readings());
         if tail.has_synced_commit {
             return Err(StoreError::DamagedLog);
         }
         let database = Database::open(&folder)?;
         let (version, transaction) = (database.version()?, Transaction::default());
-        let database_head = read_head(&database)?.map(|it| it.id);
-        let (redo, replay) = RedoLog::open(&folder, database_head, &witness.readings())?;
+        let database_head = database.head()?.map(|it| it.id);
+        let manifest = database.manifest(database_head)?;
+        let (redo, replay) = RedoLog::open(&folder, database_head, &witnessed)?;
         // The witness hears only of a commit that is synced, which no crash tears.
         if replay.has_gap || replay.has_damaged_commit {
             return Err(StoreError::DamagedLog);
@@ -135,6 +135,7 @@ impl Store {
             database,
             database_head,
             redo,
+            is_redo_declared: false,
             logged,
             is_busy,
             has_size_limit: false,
@@ -145,8 +146,17 @@ impl Store {
             _lock,
         };
         store.examine()?;
-        if tail.has_id && !store.vouched {
-            return Err(StoreError::DamagedLog);
+        if !store.vouched {
+            let is_witnessed = tail.has_any(&witnessed) || tail.lacks_header && store.is_disowned();
+            if is_witnessed || tail.proves_loss_after(manifest.number, RedoLog::base_in(&folder)) {
+                // Closing the database drops that evidence, and the next start must not trust what is left.
+                store.witness.disown();
+                return Err(StoreError::DamagedLog);
+            }
+            if manifest.has_redo_log && replay.is_cut {
+                store.witness.disown();
+                store.redo.suspend();
+            }
         }
         store.database.mend_version()?;
         match store.witness.catch_up() {
@@ -168,8 +178,8 @@ impl Store {
         self.witness.flaw()
     }
 
-    /// Whether the witness names another commit than the disk's last, so that the disk is known to
-    /// have gone back. A disk whose witness is merely lost, as after a reboot, is not disowned.
+    /// Whether the disk is known to have gone back, since the witness names another commit than its last, or
+    /// a log has lost its end. A disk whose witness is merely lost, as after a reboot, is not disowned.
     pub fn is_disowned(&self) -> bool {
         !self.vouched && self.witness.knows_a_commit()
     }
@@ -266,8 +276,7 @@ impl Store {
         let head = self.transaction.wrote.then(|| self.witness.next_head());
         if let Some(head) = head {
             self.put(HEAD_KEY, &head.encode());
-            let Transaction { buffered, is_spilled, poison, .. } = &self.transaction;
-            if !is_spilled && poison.is_none() && self.redo.append(head.id, buffered)? {
+            if self.append(head.id)? {
                 self.logged.extend(std::mem::take(&mut self.transaction).buffered);
                 self.record(head, term);
                 return Ok(());
@@ -280,6 +289,10 @@ impl Store {
         }
         // At most a migration is undone.
         let Some(head) = head else { return self.database.roll_back() };
+        let last = self.database.manifest(self.database_head)?;
+        self.is_redo_declared &= self.is_busy;
+        let (number, has_redo_log) = (last.number + 1, self.is_redo_declared);
+        self.database.set_manifest(Manifest { head: head.id, number, has_redo_log, ..last })?;
         let has_shrunk = self.database.shrink()?;
         self.redo.suspend();
         self.database.commit().inspect_err(|error| {
@@ -303,6 +316,20 @@ impl Store {
         Ok(())
     }
 
+    /// Commits the transaction to the redo log, as `id`, if it can go there.
+    fn append(&mut self, id: u128) -> Result<bool, StoreError> {
+        let Self { database, redo, is_redo_declared, transaction, .. } = self;
+        let declare = || {
+            if !*is_redo_declared {
+                database.declare_redo_log(true)?;
+            }
+            *is_redo_declared = true;
+            Ok(())
+        };
+        let Transaction { buffered, is_spilled, poison, .. } = transaction;
+        Ok(!*is_spilled && poison.is_none() && redo.append(id, buffered, declare)?)
+    }
+
     fn record(&mut self, head: Head, term: Term) {
         _ = self.witness.record(head.id, term);
         self.vouched = true;
@@ -312,7 +339,7 @@ impl Store {
         self.vouched = false;
         // A commit that failed may have reached the disk all the same.
         self.version = self.database.version()?;
-        let head = read_head(&self.database)?;
+        let head = self.database.head()?;
         if std::mem::replace(&mut self.database_head, head.map(|it| it.id)) != self.database_head {
             self.logged = Held::default();
         }
@@ -394,17 +421,13 @@ impl Store {
     /// Visits what `below` finds under `prefix` in the database, as the overlays leave it.
     fn scan_over(&self, prefix: &[u8], visit: Visit, below: impl FnOnce(Visit)) {
         let visit: Visit = &mut |key, value| {
-            if key != HEAD_KEY {
+            if !is_reserved(key) {
                 visit(key, value);
             }
         };
         let Some([buffered, logged]) = self.overlays() else { return below(visit) };
         buffered.scan_over(prefix, visit, |visit| logged.scan_over(prefix, visit, below));
     }
-}
-
-fn read_head(database: &Database) -> Result<Option<Head>, StoreError> {
-    Ok(database.get(HEAD_KEY)?.and_then(|bytes| Head::decode(&bytes)))
 }
 
 impl Storage for Store {

@@ -26,6 +26,8 @@ use crate::{Seat, StoreError, folder, seat};
 const ID_BYTES: usize = size_of::<u128>();
 /// These are all zero in the id of a witness that has only ever examined a disk.
 const BLANK_BITS: u128 = (1 << 48) - 1;
+/// The empty key is in none of the protocol's spaces, so the store keeps its [`Head`] there.
+pub(crate) const HEAD_KEY: &[u8] = &[];
 pub(crate) const EXTENSION: &str = "witness";
 
 /// One folder's witness. Its file holds the id, then the folder's path.
@@ -122,6 +124,11 @@ impl Witness {
         let fresh = || random() & if self.knows_a_commit() { !0 } else { !BLANK_BITS };
         _ = self.record(vouched.map_or_else(fresh, |head| head.id), Term::Lasting);
         vouched.is_some()
+    }
+
+    /// Notes that the disk is known to lack a commit, as if the witness had seen that one.
+    pub(crate) fn disown(&mut self) {
+        _ = self.record(random() | 1, Term::Lasting);
     }
 
     /// Tries again if the last id could not be recorded. Until this succeeds, nothing may leave the replica.

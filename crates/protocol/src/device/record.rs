@@ -77,14 +77,18 @@ impl DeviceRecord {
     /// the `strays` or the `spare`, which may be old.
     pub fn recover(disk: &mut dyn Storage, strays: &Strays, spare: &[u8]) -> bool {
         let keys = Self::keys();
-        let copy = keys.iter().find_map(|key| Self::decode(&disk.get(key)?));
-        let is_stray = copy.is_none();
-        let strays = keys.iter().filter_map(|key| strays.get(key)).flatten();
-        let others = strays.map(Vec::as_slice).chain([spare]);
         let progress =
             |Self { outbox, .. }: &Self| (outbox.saved, outbox.in_doubt(), outbox.folded());
-        let latest = || others.filter_map(Self::decode).max_by_key(progress);
-        if let Some(record) = copy.or_else(latest) {
+        let copies = keys.iter().rev().filter_map(|key| Self::decode(&disk.get(key)?));
+        let copy = copies.max_by_key(progress);
+        let strays = keys.iter().filter_map(|key| strays.get(key)).flatten();
+        let others = strays.map(Vec::as_slice).chain([spare]).filter_map(Self::decode);
+        // A copy that fits its checksum may be on a page that has gone back.
+        let is_ahead =
+            |it: &Self| copy.as_ref().is_none_or(|copy| it.outbox.saved > copy.outbox.saved);
+        let stray = others.filter(is_ahead).max_by_key(progress);
+        let is_stray = stray.is_some();
+        if let Some(record) = stray.or(copy) {
             disk.put(&keys[0], &stored::encode(&record));
         }
         is_stray

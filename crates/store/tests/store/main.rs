@@ -1,6 +1,8 @@
 //! The store on a real disk.
 
 mod faults;
+mod old_parts;
+mod power_cuts;
 mod redo;
 mod size;
 mod storage;

@@ -146,8 +146,9 @@ fn damage_to_the_commit_under_the_log_is_reported_though_the_witness_is_gone() {
     machine.copy("edge", "after a power cut");
     let path = machine.path("after a power cut").join("driftwood.db-wal");
     let mut bytes = fs::read(&path).unwrap();
-    let middle_of_last_page = bytes.len() - BLOCK / 2;
-    bytes[middle_of_last_page] ^= 1;
+    // The last page only declares the redo log.
+    let in_last_page_of_base = bytes.len() - 3 * BLOCK / 2;
+    bytes[in_last_page_of_base] ^= 1;
     fs::write(path, bytes).unwrap();
     assert!(matches!(machine.try_open("after a power cut"), Err(StoreError::DamagedLog)));
 }

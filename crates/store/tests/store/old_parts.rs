@@ -1,0 +1,92 @@
+//! Folders of which a part has gone back, or is missing, though all that is there fits its checksum.
+
+use super::*;
+
+const PAGE: usize = 4096;
+
+#[test]
+fn no_older_version_of_a_page_passes_for_data() {
+    let machine = Machine::new();
+    let file = machine.path("a/driftwood.db");
+    let versions = [1_u8, 2, 3].map(|round| {
+        let mut store = machine.open("a");
+        for n in (0..200_u8).step_by(round.into()) {
+            store.put(&[6, n], &vec![round; if n % 30 == 0 { 6000 } else { 100 }]);
+        }
+        store.delete(&[6, 50 * round + 1]);
+        store.delete_prefix(&[7]);
+        save(&mut store, &[7, round], b"value");
+        let entries = contents(&mut store, &[]);
+        drop(store);
+        (fs::read(&file).unwrap(), entries)
+    });
+    let ((latest, entries), mut refusals) = (&versions[2], 0);
+    for (at, page) in versions[..2].iter().flat_map(|(old, _)| old.chunks(PAGE).enumerate()) {
+        let mut mixed = latest.clone();
+        mixed[at * PAGE..][..PAGE].copy_from_slice(page);
+        fs::write(&file, mixed).unwrap();
+        match machine.try_open("a") {
+            Ok(mut store) => assert!(contents(&mut store, &[]) == *entries, "page {at}"),
+            Err(_) => refusals += 1,
+        }
+    }
+    assert!(refusals > 10, "only {refusals} pages had changed");
+}
+
+#[test]
+fn a_redo_log_that_has_lost_its_end_is_an_old_disk_though_the_witness_is_gone() {
+    let machine = Machine::new();
+    let mut store = machine.open("edge");
+    save(&mut store, b"base", b"0");
+    store.set_busy(true);
+    // Some records end where the file once did, and some lie across that place.
+    (1..=90).for_each(|n| save(&mut store, &[n], &vec![n; if n <= 64 { 1 } else { 9000 }]));
+    drop(store);
+
+    let log = fs::read(machine.path("edge/driftwood.redo")).unwrap();
+    let zeros = vec![0; log.len()];
+    let cuts = (0..log.len()).step_by(PAGE).flat_map(|at| [&log[..at], &log[..at + 60]]);
+    for (n, left) in cuts.chain([&log[..], &zeros]).map(Some).chain([None]).enumerate() {
+        let name = format!("rebooted-{n}");
+        machine.copy("edge", &name);
+        let path = machine.path(&name).join("driftwood.redo");
+        left.map_or_else(|| fs::remove_file(&path), |left| fs::write(&path, left)).unwrap();
+        for start in ["first", "second"] {
+            let mut store = machine.open(&name);
+            let (is_whole, bytes) = (contents(&mut store, &[]).len() == 91, left.map(<[u8]>::len));
+            assert!(is_whole || store.is_disowned(), "{bytes:?} bytes, at the {start} start");
+            assert!(left != Some(&log) || is_whole && !store.is_disowned());
+        }
+        fs::remove_dir_all(machine.path(&name)).unwrap();
+    }
+}
+
+#[test]
+fn a_snapshot_of_a_busy_store_needs_no_redo_log() {
+    let machine = Machine::new();
+    let mut store = machine.open("edge");
+    save(&mut store, b"base", b"0");
+    store.set_busy(true);
+    save(&mut store, b"logged", b"1");
+    fs::create_dir(machine.path("copy")).unwrap();
+    driftwood_store::snapshot(&machine.path("edge"), &machine.path("copy/driftwood.db")).unwrap();
+    let mut copy = machine.open("copy");
+    assert!(!copy.is_disowned() && copy.get(b"base").is_some());
+}
+
+#[test]
+fn lost_commits_are_reported_without_the_witness_and_the_next_start_still_knows() {
+    let machine = Machine::new();
+    let mut store = machine.open("edge");
+    let log = || fs::read(machine.path("edge/driftwood.db-wal")).unwrap();
+    save(&mut store, b"a", b"1");
+    save(&mut store, b"b", b"2");
+    let in_the_last_frame_of_b = log().len() - PAGE / 2;
+    save(&mut store, b"c", b"3");
+    machine.copy("edge", "rebooted");
+    let mut damaged = log();
+    damaged[in_the_last_frame_of_b] ^= 1;
+    fs::write(machine.path("rebooted/driftwood.db-wal"), damaged).unwrap();
+    assert!(matches!(machine.try_open("rebooted"), Err(StoreError::DamagedLog)));
+    assert!(machine.open("rebooted").is_disowned());
+}
