@@ -7,9 +7,12 @@
 //! Invariant: a file is superseded only by a greater one that has all its variables and columns.
 //! So the [vocabulary](Versions::vocabulary) only grows.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use driftwood_flow::{App, Change, Grant, SqlError, ViewSignature};
+use driftwood_flow::{App, Change, Grant, Right, SqlError, ViewSignature};
 use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
@@ -149,7 +152,8 @@ impl Versions {
     }
 
     /// All that any version lets be written, as [`App::vocabulary`] has it. Servers have only the
-    /// rights of the version in force; devices, any that they ever had. The present policies bind both.
+    /// rights of the version in force, and devices those of its rivals too. A right that stands has the greatest
+    /// limits that devices ever had, and the present policies.
     pub fn vocabulary(&self) -> App {
         let current = self.current();
         let apps = self.0.values().filter_map(|entry| match &entry.state {
@@ -160,9 +164,13 @@ impl Versions {
             State::Standing(app) => Vec::from_iter(app.device_grants()),
             State::Superseded(grants) | State::Withdrawn(grants, _) => Vec::from_iter(grants),
         });
+        let in_force = Vec::from_iter(current.iter().flat_map(|it| it.app.grants()));
+        let standing = apps.clone().flat_map(App::device_grants).chain(in_force.iter().copied());
+        let to_write = standing.filter(|it| it.right != Right::Read);
+        let standing = BTreeSet::from_iter(to_write.map(|it| (&it.role, it.relation)));
+        let of_devices = of_devices.filter(|it| standing.contains(&(&it.role, it.relation)));
         let in_force_first = Vec::from_iter(current.iter().map(|it| &*it.app).chain(apps.clone()));
-        App::vocabulary(apps, of_devices.chain(current.iter().flat_map(|it| it.app.grants())))
-            .under_policies_of(&in_force_first)
+        App::vocabulary(apps, of_devices.chain(in_force)).under_policies_of(&in_force_first)
     }
 }
 

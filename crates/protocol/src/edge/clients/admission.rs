@@ -1,14 +1,17 @@
 //! Which of a device's writes an edge takes.
 //!
 //! A write is taken if the device's present token allows it, or the earlier one under which it was saved.
+//! One token must allow all of it, by its grants, limits and policies together.
 //! Any other is *declined*. The edge then takes nothing of that upload, and names the writes to leave out.
 //!
 //! Cost: nothing beyond the check of limits, unless a policy applies. That is then tested once for each key.
 
+use std::ops::Range;
+
 use driftwood_flow::{App, Limits, RelationId};
 
 use crate::{
-    Caller, Refusal, Run, SavedUnder, Updates, Upload, VersionId, WriterId,
+    Caller, Refusal, Run, SavedUnder, Update, Updates, Upload, VersionId, WriterId,
     batch::{Batch, BatchId},
     cell::Group,
     edge::State,
@@ -23,7 +26,7 @@ pub(super) struct Rights<'a> {
 }
 
 /// An upload that has been judged.
-pub(super) struct Admitted {
+pub(super) struct Admitted<'a> {
     /// If some writes are declined, an empty one that only asks how the writer stands at the upload's end.
     pub batch: Batch,
     pub updates: Updates,
@@ -31,16 +34,13 @@ pub(super) struct Admitted {
     pub declined: Runs,
     /// How many updates the upload had.
     pub offered: usize,
+    /// The present token's role, and then the earlier one's if the upload needed that.
+    pub roles: Vec<&'a str>,
 }
 
 impl<'a> Rights<'a> {
     pub fn new(present: &'a Caller, saved_under: Option<&'a SavedUnder>) -> Self {
         Self { present, saved_under }
-    }
-
-    /// The present token's role, and then the earlier one's.
-    pub fn roles(&self) -> Vec<&'a str> {
-        self.callers().map(|caller| caller.role.as_str()).collect()
     }
 
     fn callers(&self) -> impl Iterator<Item = &'a Caller> + use<'a> {
@@ -58,29 +58,34 @@ impl<'a> Rights<'a> {
         Upload { ledger, nonce, base, updates: body }: Upload,
         state: &State,
         may_sift: impl FnOnce() -> Result<(), Refusal>,
-    ) -> Result<Admitted, Refusal> {
+    ) -> Result<Admitted<'a>, Refusal> {
         if !state.ledgers.has_room_for(ledger) {
             return Err(Refusal::UnknownLedger(ledger));
         }
         let (app, updates) = (&state.edits.vocabulary, Updates::decode(&body)?);
         let (writer, offered) = (WriterId::of_device(self.present.subject(), nonce), updates.len());
         let batch = Batch::stamp(ledger, writer, base, &updates, body);
-        let Err(refusal) = self.check(app, &updates) else {
-            let batch = batch?.with_digest();
-            return Ok(Admitted { batch, updates, declined: Runs::default(), offered });
-        };
-        if self.saved_under.is_none() || refusal == Refusal::UnknownCell {
-            return Err(refusal);
+        let (mut roles, mut declined) = (vec![self.present.role.as_str()], Runs::default());
+        if let Err(refusal) = check(self.present, app, &updates) {
+            if self.saved_under.is_none() || refusal == Refusal::UnknownCell {
+                return Err(refusal);
+            }
+            roles.extend(self.earlier().map(|it| it.role.as_str()));
+            if batch.is_ok() && self.earlier().is_none_or(|it| check(it, app, &updates).is_err()) {
+                may_sift()?;
+                declined = self.sift(app, &updates, base.seq);
+                if declined.is_empty() {
+                    updates.check_limits(app, |tally| self.least_limits(app, tally))?;
+                }
+            }
         }
-        batch?;
-        may_sift()?;
-        let declined = self.sift(app, &updates, base.seq);
+        let batch = batch?;
         if declined.is_empty() {
-            return Err(refusal);
+            return Ok(Admitted { batch: batch.with_digest(), updates, declined, offered, roles });
         }
         let none = Updates::default();
         let batch = Batch::stamp(ledger, writer, updates.end(base), &none, none.encode())?;
-        Ok(Admitted { batch: batch.with_digest(), updates: none, declined, offered })
+        Ok(Admitted { batch: batch.with_digest(), updates: none, declined, offered, roles })
     }
 
     /// Whether no edge will take the writes that this one has declined of `admitted`.
@@ -101,62 +106,73 @@ impl<'a> Rights<'a> {
             && !admitted.declined.iter().any(is_held)
     }
 
-    /// Why the batch cannot be taken whole, if it cannot.
-    fn check(&self, app: &App, updates: &Updates) -> Result<(), Refusal> {
-        let groups = updates.cells().groups();
-        if groups.iter().any(|group| app.get(group.tally).is_none()) {
-            return Err(Refusal::BehindVersion);
-        }
-        updates.check_limits(app, |tally| self.limits(app, tally))?;
-        let is_confined = |group: &&Group| {
-            self.verdicts(app, group).is_some_and(|mut verdicts| verdicts.any(|passes| !passes))
-        };
-        match groups.iter().find(is_confined) {
-            Some(group) => Err(Refusal::AgainstPolicy(app[group.tally].name.clone())),
-            None => Ok(()),
-        }
-    }
-
-    /// The whole writes that could not be taken even in a batch of their own.
+    /// The whole writes that neither token allows, even in a batch of their own.
     fn sift(&self, app: &App, updates: &Updates, base: u64) -> Runs {
-        let mut is_allowed = Vec::new();
-        for group in updates.cells().groups() {
-            let is_granted = group.kind(app).is_some() && self.limits(app, group.tally).is_some();
-            match is_granted.then(|| self.verdicts(app, group)).flatten() {
-                Some(verdicts) => is_allowed.extend(verdicts),
-                None => is_allowed.resize(is_allowed.len() + group.len(), is_granted),
-            }
-        }
-        let mut passes = Vec::with_capacity(updates.len());
-        updates.each(0..updates.len(), |cell, _| passes.push(is_allowed[cell]));
-
         let (all, mut start) = (updates.unpack(), 0);
-        let fits = |part: Updates| part.check_limits(app, |tally| self.limits(app, tally)).is_ok();
-        let allowed = all.iter().zip(&passes).filter(|&(_, &passes)| passes).map(|it| it.0);
-        let all_fit = fits(Updates::pack(allowed));
+        let tests = Vec::from_iter(self.callers().map(|it| allows(it, app, updates, &all)));
         let ends = (1..=updates.len()).filter(|&end| updates.is_between_writes(end));
         let writes = ends.map(|end| std::mem::replace(&mut start, end)..end);
-        let declined = writes.filter(|write| {
-            passes[write.clone()].contains(&false)
-                || !all_fit && !fits(Updates::pack(&all[write.clone()]))
-        });
-        declined
+        (writes.filter(|write| !tests.iter().any(|allows| allows(write.clone()))))
             .map(|it| Run { after: base + it.start as u64, last: base + it.end as u64 })
             .collect()
     }
 
-    /// The most generous limits that either token has.
-    fn limits(&self, app: &App, tally: RelationId) -> Option<Limits> {
-        let each = self.callers().filter_map(|caller| app.may_write(&caller.role, tally));
-        each.reduce(|a, b| Limits { amount: a.amount.max(b.amount), keys: a.keys.max(b.keys) })
+    /// A device keeps a batch within the limits of both tokens.
+    fn least_limits(&self, app: &App, tally: RelationId) -> Option<Limits> {
+        self.callers().filter_map(|caller| app.may_write(&caller.role, tally)).reduce(least)
     }
+}
 
-    /// For each key of `group`, whether it passes the policies of some token that has the grant.
-    /// `None` if one such token has no policy.
-    fn verdicts(&self, app: &App, group: &Group) -> Option<impl Iterator<Item = bool>> {
-        let granted = self.callers().filter(|it| app.may_write(&it.role, group.tally).is_some());
-        let checks = granted.map(|it| app.write_check(&it.role, &it.claims, group.tally));
-        let checks: Vec<_> = checks.collect::<Option<_>>()?;
-        Some(group.cells().map(move |cell| checks.iter().any(|check| check.allows(&cell.key))))
+/// The limits that keep within both.
+pub(super) fn least(one: Limits, other: Limits) -> Limits {
+    Limits { amount: one.amount.min(other.amount), keys: one.keys.min(other.keys) }
+}
+
+/// Why `caller` may not hand over the whole batch, if it may not.
+fn check(caller: &Caller, app: &App, updates: &Updates) -> Result<(), Refusal> {
+    let groups = updates.cells().groups();
+    if groups.iter().any(|group| app.get(group.tally).is_none()) {
+        return Err(Refusal::BehindVersion);
     }
+    updates.check(app, &caller.role)?;
+    let is_confined = |group: &&Group| {
+        verdicts(caller, app, group).is_some_and(|mut verdicts| verdicts.any(|passes| !passes))
+    };
+    match groups.iter().find(is_confined) {
+        Some(group) => Err(Refusal::AgainstPolicy(app[group.tally].name.clone())),
+        None => Ok(()),
+    }
+}
+
+/// A test of whether `caller` may make one write, by its places among `all` of the `updates`.
+fn allows(
+    caller: &Caller,
+    app: &App,
+    updates: &Updates,
+    all: &[Update],
+) -> impl Fn(Range<usize>) -> bool {
+    let mut is_allowed = Vec::new();
+    for group in updates.cells().groups() {
+        let is_granted =
+            group.kind(app).is_some() && app.may_write(&caller.role, group.tally).is_some();
+        match is_granted.then(|| verdicts(caller, app, group)).flatten() {
+            Some(verdicts) => is_allowed.extend(verdicts),
+            None => is_allowed.resize(is_allowed.len() + group.len(), is_granted),
+        }
+    }
+    let mut passes = Vec::with_capacity(updates.len());
+    updates.each(0..updates.len(), |cell, _| passes.push(is_allowed[cell]));
+
+    let fits = |part: Updates| part.check(app, &caller.role).is_ok();
+    let allowed = all.iter().zip(&passes).filter(|&(_, &passes)| passes).map(|it| it.0);
+    let all_fit = fits(Updates::pack(allowed));
+    move |write| {
+        !passes[write.clone()].contains(&false) && (all_fit || fits(Updates::pack(&all[write])))
+    }
+}
+
+/// For each key of `group`, whether it passes the policies of `caller`. `None` if there are none.
+fn verdicts(caller: &Caller, app: &App, group: &Group) -> Option<impl Iterator<Item = bool>> {
+    let check = app.write_check(&caller.role, &caller.claims, group.tally)?;
+    Some(group.cells().map(move |cell| check.allows(&cell.key)))
 }

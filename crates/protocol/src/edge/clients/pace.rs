@@ -170,7 +170,7 @@ impl Price {
             // A limit that has been lowered no longer refuses a batch, but it does set its price.
             let limits_of =
                 |role: &&str| app.may_write(role, tally).or(vocabulary.may_write(role, tally));
-            let limits = roles.iter().find_map(limits_of);
+            let limits = roles.iter().filter_map(limits_of).reduce(super::admission::least);
             let Some(limits) = limits.filter(|&limits| limits != Limits::NONE) else { continue };
             let keys_ms = share_ms(used.keys, limits.keys);
             let price: &mut Self =

@@ -81,9 +81,8 @@ impl OpenSync {
             }
             refusal => refusal,
         })?;
-        let roles = rights.roles();
         let price = |it: &Admitted| match it.declined.is_empty() {
-            true => Price::of_upload(&roles, &it.batch, &it.updates, state),
+            true => Price::of_upload(&it.roles, &it.batch, &it.updates, state),
             false => Ok(Price::of_sifting(it.offered)),
         };
         let mut prices = admitted.iter().map(price).collect::<Result<Vec<_>, _>>()?;
