@@ -18,7 +18,7 @@ use super::{
     tuning::DETOUR_MS,
 };
 use crate::{
-    Charter, EdgeId, Election, Endorsement, Layout, LedgerId, OpenError, Refusal, Response,
+    Charter, EdgeId, Election, Endorsement, Layout, LedgerId, OpenError, Refusal, Response, Stage,
     Storage, Version, Versions, storage::Space, stored,
 };
 
@@ -116,8 +116,9 @@ impl Amendments {
     }
 
     /// Notes the digest of the charter of an edge that has caught up.
-    pub fn on_caught_up_digest(&mut self, digest: u64) {
-        self.is_corroborated |= digest == self.digest || self.covered.contains(&digest);
+    pub fn on_caught_up_digest(&mut self, from: EdgeId, digest: u64) {
+        self.is_corroborated |= self.charter.layout.stage(from) != Some(Stage::Joining)
+            && (digest == self.digest || self.covered.contains(&digest));
     }
 
     /// Merges and saves. If that changed the charter, returns what it was before.
@@ -209,11 +210,12 @@ impl Edge {
         }
     }
 
-    /// Whether it has just started in doubt, and may be about to hear of later rules. Its shell should
+    /// Whether it has just started, new or in doubt, and may be about to hear of later rules. Its shell should
     /// keep clients waiting. That ends by the clock too, since an edge that is cut off takes adds.
     pub fn awaits_rules(&self, now: Millis) -> bool {
-        self.identity.catching_up
-            && !self.catch_up.is_founding
+        // New edges may have caught up on each other's word.
+        let is_joining = self.charter().layout.stage(self.identity.seat) == Some(Stage::Joining);
+        (self.identity.catching_up || is_joining)
             && !self.is_unfounded()
             && !self.state.amendments.is_corroborated
             && now < self.opened_at + RULES_WAIT_MS

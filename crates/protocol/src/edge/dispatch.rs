@@ -158,7 +158,7 @@ impl Edge {
                 self.lag.note_backlog(from, age_ms, hello.progress, tree.sum(), now);
                 amendments.on_digest(from, hello.charter_digest, io);
                 if hello.is_caught_up {
-                    amendments.on_caught_up_digest(hello.charter_digest);
+                    amendments.on_caught_up_digest(from, hello.charter_digest);
                 }
                 if !may_be_dead {
                     edits.on_hello(from, hello.edits_digest, is_first, io);
