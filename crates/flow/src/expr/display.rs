@@ -84,6 +84,7 @@ impl Function {
             Self::Case => "CASE",
             Self::In => "IN",
             Self::IsDistinct => "IS DISTINCT FROM",
+            Self::IsWritten => "IS WRITTEN",
             Self::NullIf => "NULLIF",
             Self::Least => "LEAST",
             Self::Greatest => "GREATEST",

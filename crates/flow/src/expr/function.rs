@@ -50,6 +50,14 @@ pub enum Function {
     InSplit,
     /// A function of dates, times or exact numbers.
     Builtin(Builtin),
+    /// Whether a tally's value is neither null, as on a closed day, nor the second argument, as if unwritten.
+    #[serde(untagged, serialize_with = "as_distinct")]
+    IsWritten,
+}
+
+/// Folders and games hold hashes of plans that have this in the place of [`Function::IsWritten`].
+fn as_distinct<S: serde::Serializer>(serializer: S) -> Result<S::Ok, S::Error> {
+    Function::IsDistinct.serialize(serializer)
 }
 
 pub(super) const CONCAT_BYTES_MAX: usize = 1 << 20;
@@ -69,6 +77,7 @@ impl Function {
             },
             Self::In => is_among(&argument(0), &arguments[1..], row),
             Self::IsDistinct => Value::Bool(argument(0) != argument(1)),
+            Self::IsWritten => Value::Bool(![Value::Null, argument(1)].contains(&argument(0))),
             Self::NullIf => Some(argument(0)).filter(|v| *v != argument(1)).unwrap_or_default(),
             Self::Concat => concat(&argument(0), &argument(1)),
             Self::Like { escape } => match (argument(0), argument(1)) {

@@ -90,7 +90,9 @@ impl Function {
                 common()?.with_nullable(arguments.iter().all(|argument| argument.nullable))
             }
             Self::In => common()?.with_type(Type::Bool),
-            Self::IsDistinct => common()?.with_type(Type::Bool).with_nullable(false),
+            Self::IsDistinct | Self::IsWritten => {
+                common()?.with_type(Type::Bool).with_nullable(false)
+            }
             Self::NullIf => common()?.with_nullable(true),
             Self::Negate | Self::Abs => common()?.require(name, NUMBERS)?.with_nullable(true),
             Self::Concat => common()?.require(name, STRINGS)?.with_nullable(true),
@@ -114,7 +116,11 @@ impl Function {
         match self {
             Self::Coalesce | Self::Least | Self::Greatest | Self::In => arguments >= 1,
             Self::Case => arguments % 2 == 1,
-            Self::IsDistinct | Self::NullIf | Self::Concat | Self::Like { .. } => arguments == 2,
+            Self::IsDistinct
+            | Self::IsWritten
+            | Self::NullIf
+            | Self::Concat
+            | Self::Like { .. } => arguments == 2,
             Self::InSplit => arguments == 3,
             Self::Builtin(builtin) => arguments == builtin.signature().arguments.len(),
             _ => arguments == 1,

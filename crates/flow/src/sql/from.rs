@@ -206,9 +206,9 @@ fn lookup_key(tally: &Relation, width: usize, conditions: &[Expr]) -> Outcome<Ve
     given.collect()
 }
 
-/// A key column of a looked-up tally: null, as SQL would have it, while the value is where it began.
+/// A key column of a looked-up tally: null, as SQL would have it, while the value is where it began, and once its day has closed.
 fn if_written(kind: TallyKind, value: &Expr, key: &Expr) -> Expr {
     let unwritten = Expr::Literal(kind.value(Default::default()));
-    let is_written = Expr::Call(Function::IsDistinct, vec![value.clone(), unwritten]);
+    let is_written = Expr::Call(Function::IsWritten, vec![value.clone(), unwritten]);
     Expr::Call(Function::Case, vec![is_written, key.clone(), Expr::Literal(Default::default())])
 }

@@ -2,12 +2,17 @@
 //!
 //! Stored files keep those meanings, so the forms are refused only in [new files](super::new_file).
 
-use sqlparser::tokenizer::{Token, TokenWithSpan, Whitespace};
+use sqlparser::{
+    ast,
+    dialect::{Dialect, Precedence},
+    parser::Parser,
+    tokenizer::{Token, TokenWithSpan, Whitespace},
+};
 
 use super::{
     Fault,
     error::offset,
-    statement::{is_word, tokenize},
+    statement::{Syntax, is_word, tokenize},
     variable::type_starting,
 };
 use crate::{Expr, Function, Type, Value};
@@ -17,6 +22,7 @@ pub(super) fn find(source: &str) -> impl Iterator<Item = Fault> {
     let mut tokens = tokenize(source).unwrap_or_default();
     let comments = Vec::from_iter(tokens.iter().filter_map(endless_comment));
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    let claims = joined_names_of_claims(tokens.clone());
     let others = (1..tokens.len()).filter_map(move |at| {
         let (before, token, after) = (&tokens[at - 1], &tokens[at], &tokens[at + 1..]);
         let fault = match &token.token {
@@ -26,7 +32,31 @@ pub(super) fn find(source: &str) -> impl Iterator<Item = Fault> {
         };
         Some(fault?.or_at(token.span))
     });
-    comments.into_iter().chain(others)
+    comments.into_iter().chain(claims).chain(others)
+}
+
+/// Here `||` binds tighter than the arrows. In PostgreSQL they are equal, and go from the left.
+fn joined_names_of_claims(tokens: Vec<TokenWithSpan>) -> Vec<Fault> {
+    let (mut parser, mut faults) =
+        (Parser::new(&Syntax).with_tokens_with_locations(tokens), Vec::new());
+    loop {
+        let TokenWithSpan { token, span } = parser.next_token();
+        match token {
+            Token::EOF => return faults,
+            Token::Arrow | Token::LongArrow => {
+                if let Ok(
+                    name @ ast::Expr::BinaryOp { op: ast::BinaryOperator::StringConcat, .. },
+                ) = parser.parse_subexpr(Syntax.prec_value(Precedence::PgOther))
+                {
+                    let message = format!("all of `{name}` is read as the claim's name");
+                    let help =
+                        "to add text to a claim's value, write (auth.jwt()->>'name') || 'text'";
+                    faults.push(Fault::new(message, help).or_at(span));
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 /// A `--` comment ends only at an LF, so in a file whose lines end in CR it hides all that follows.

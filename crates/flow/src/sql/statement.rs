@@ -202,7 +202,7 @@ fn lower_first(message: &str) -> String {
 
 /// Standard SQL. It reads a little more than a view may use, to be able to say what to do instead.
 #[derive(Debug)]
-struct Syntax;
+pub(super) struct Syntax;
 
 impl Dialect for Syntax {
     fn is_identifier_start(&self, character: char) -> bool {

@@ -97,3 +97,20 @@ fn what_was_misread_is_refused_in_a_new_file_and_still_compiles() {
     let sound = app("SELECT 1e3 a, X'10' b, 2 \"isnull\", (3)c FROM ads", "");
     assert_eq!(sound.check_as_new(None), Ok(()));
 }
+
+#[test]
+fn text_after_a_claim_is_refused_where_it_would_join_the_claims_name() {
+    let reading = |claim| app(&format!("SELECT id FROM ads WHERE owner::TEXT = {claim}"), "");
+    for claim in
+        ["->>'a' || 'b'", "->>('a') || 'b'", "->>'a'::text || 'b'", "->'a'->>lower('B') || 'c'"]
+    {
+        let app = reading(format!("auth.jwt(){claim}"));
+        assert!(app.check_as_new(None).expect_err(claim).message.contains("claim's name"));
+        assert_eq!(app.check_as_new(Some(&app)), Ok(()));
+    }
+    for claim in
+        ["(auth.jwt()->>'a') || 'b'", "(auth.jwt() ->> 'a'::text)", "auth.jwt()->>('a' || 'b')"]
+    {
+        assert_eq!(reading(claim.into()).check_as_new(None), Ok(()), "{claim}");
+    }
+}
