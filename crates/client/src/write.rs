@@ -19,6 +19,19 @@ impl Client {
         self.send_commit(stamp, wait, false)
     }
 
+    /// The same, for a part of a longer job. It follows all that this client has read and written, so it fails
+    /// if its effect depends on those and no edge in reach has them.
+    pub fn write_in_order(
+        &mut self,
+        ops: Vec<Operation>,
+        wait: Durability,
+    ) -> Result<WriteReply, Error> {
+        let commutes = |op| matches!(op, &Operation::Add { .. } | &Operation::Offer { .. });
+        let stamp =
+            if ops.iter().all(commutes) { self.prepare(ops) } else { self.prepare_in_order(ops) }?;
+        self.send_commit(stamp, wait, false)
+    }
+
     /// Has an edge check and stamp `ops`. Nothing changes until the stamp is [committed](Self::commit).
     pub fn prepare(&mut self, ops: Vec<Operation>) -> Result<String, Error> {
         let request = PrepareRequest { ops, token: None };

@@ -86,7 +86,7 @@ pub(super) fn write(
         }
         let Some(&last_line) = line_numbers.last() else { break };
         let outcome = thread::scope(|scope| {
-            let writing = scope.spawn(|| client.write(ops, wait));
+            let writing = scope.spawn(|| client.write_in_order(ops, wait));
             if reads_ahead {
                 queue.fill(line_count, bytes_max);
             }
