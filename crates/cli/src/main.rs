@@ -76,7 +76,9 @@ fn main() -> ExitCode {
         Command::Recovery(command) => command.run(),
         Command::Device(options) => device::run(options),
     };
-    let Err(error) = outcome else { return ExitCode::SUCCESS };
+    let Some(error) = outcome.err().filter(|it| !it.is::<answer::ReaderEnded>()) else {
+        return ExitCode::SUCCESS;
+    };
     let code = match error.downcast_ref() {
         Some(ServeError::AskedToStop) => return ExitCode::from(cluster::RESTART_CODE),
         Some(ServeError::Replaced(_)) => ExitCode::from(cluster::DEPARTED_CODE),

@@ -128,5 +128,5 @@ fn list(change: Change) -> Result<()> {
         json!({ "issuer": iss, "audience": it.audience, "roles": it.roles, "jwks_uri": it.jwks_uri })
     });
     let text = table(["issuer", "audience", "roles", "keys at"], rows);
-    change.conclude(text, json!({ "issuers": Vec::from_iter(json) }))
+    change.conclude_list(text, json!({ "issuers": Vec::from_iter(json) }))
 }

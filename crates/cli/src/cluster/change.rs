@@ -381,6 +381,12 @@ impl Change {
     /// Prints the outcome.
     pub fn conclude(self, text: impl Into<String>, json: Json) -> Result<()> {
         self.spinner.finish_and_clear();
+        Answer::of_change(text, json).print(self.json)
+    }
+
+    /// Prints what a command that changes nothing has found.
+    pub fn conclude_list(self, text: String, json: Json) -> Result<()> {
+        self.spinner.finish_and_clear();
         Answer::new(text, json).print(self.json)
     }
 

@@ -64,7 +64,7 @@ pub fn run(Options { edges, cluster, json }: Options) -> Result<()> {
     );
     let made =
         json!({ "cluster": cluster, "profile": profile, "edges": edges, "warnings": warnings });
-    Answer::new(text, made).print(json)
+    Answer::of_change(text, made).print(json)
 }
 
 /// What no placement in these failure domains could avoid.

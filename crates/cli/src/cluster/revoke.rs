@@ -93,6 +93,8 @@ fn list(change: Change, now_s: u64) -> Result<()> {
     let rows = revoked.iter().map(|(subject, until_s)| [subject.to_owned(), days_left(until_s)]);
     let json =
         revoked.iter().map(|(subject, until_s)| json!({ "subject": subject, "until_s": until_s }));
-    change
-        .conclude(table(["subject", "days left"], rows), json!({ "revoked": Vec::from_iter(json) }))
+    change.conclude_list(
+        table(["subject", "days left"], rows),
+        json!({ "revoked": Vec::from_iter(json) }),
+    )
 }

@@ -93,7 +93,7 @@ impl TokenOptions {
         folder.profile(token)?.save(&file)?;
         let text =
             format!("{shown} is the profile of {subject}, with the role {role}, for {days}.");
-        Answer::new(text, json!({ "profile": file })).print(json)
+        Answer::of_change(text, json!({ "profile": file })).print(json)
     }
 }
 

@@ -61,5 +61,5 @@ pub fn found(options: &FoundOptions) -> Result<()> {
     let seat = seat.context("this cluster has several edges, which catch up with each other")?;
     folder.found()?;
     let text = format!("Edge {seat} is the whole cluster, and will serve what is on its disk.");
-    Answer::new(text, json!({ "edge": seat })).print(options.json)
+    Answer::of_change(text, json!({ "edge": seat })).print(options.json)
 }

@@ -106,11 +106,11 @@ impl Action {
             Self::Subscribe { name } => {
                 device.subscribe(&name)?;
                 let text = format!("Subscribed to {name}. The next sync fills it.");
-                Ok(Answer::new(text, json!({ "subscribed": name })))
+                Ok(Answer::of_change(text, json!({ "subscribed": name })))
             }
             Self::Unsubscribe { name } => {
                 device.unsubscribe(&name)?;
-                Ok(Answer::new(
+                Ok(Answer::of_change(
                     format!("Unsubscribed from {name}."),
                     json!({ "unsubscribed": name }),
                 ))
@@ -123,7 +123,7 @@ impl Action {
             Self::Discard { writes } => undelivered::discard(device, writes),
             Self::Token { token } => {
                 folder.set_token(token)?;
-                Ok(Answer::new("The token is replaced.", json!({ "replaced": true })))
+                Ok(Answer::of_change("The token is replaced.", json!({ "replaced": true })))
             }
         }
     }
@@ -140,7 +140,7 @@ impl Target {
         let (before, saved) = (device.status()?.saved, device.write(&writes)?.0);
         if relation.is_local() {
             let text = format!("Saved {} on this device alone.", writes.len());
-            return Ok(Answer::new(text, json!({ "written": writes.len(), "saved": saved })));
+            return Ok(Answer::of_change(text, json!({ "written": writes.len(), "saved": saved })));
         }
         // A write that changes nothing, such as an add of 0, makes no update.
         let written = saved.saturating_sub(before);
@@ -149,7 +149,7 @@ impl Target {
             text +=
                 &format!(" {} changed nothing.", counted(writes.len() - written as usize, "write"));
         }
-        Ok(Answer::new(text, json!({ "written": written, "saved": saved })))
+        Ok(Answer::of_change(text, json!({ "written": written, "saved": saved })))
     }
 }
 

@@ -78,7 +78,8 @@ pub fn run(Options { folder, json, patience, command }: Options) -> anyhow::Resu
     match command {
         Command::Init { app, profile, subscribe } => {
             let mut folder = Folder::init(&folder, &app, &profile, subscribe)?;
-            Action::Status.run(&mut folder)?.print(json)
+            let status = Action::Status.run(&mut folder)?;
+            crate::answer::Answer::of_change(status.text, status.json).print(json)
         }
         Command::Action(action) => action.run(&mut open()?)?.conclude(json),
         Command::Watch { name, sync_every } => watch::run(&open()?.device, &name, sync_every, json),

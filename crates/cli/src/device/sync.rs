@@ -37,7 +37,7 @@ pub fn run(folder: &Folder, at: Option<&str>) -> Result<Answer> {
     if let Some(view) = &report.suspended {
         text += &format!("\nNot current: `{view}` is suspended.");
     }
-    let mut answer = Answer::new(text, json!(report));
+    let mut answer = Answer::of_change(text, json!(report));
     answer.shortfall = shortfall;
     Ok(answer)
 }

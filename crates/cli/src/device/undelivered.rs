@@ -43,7 +43,7 @@ pub fn discard(device: &Device, mut writes: Vec<u64>) -> Result<Answer> {
     writes.dedup();
     device.discard(&Vec::from_iter(writes.iter().copied().map(WriteId)))?;
     let text = format!("Discarded {}.", counted(writes.len(), "write"));
-    Ok(Answer::new(text, json!({ "discarded": writes.len() })))
+    Ok(Answer::of_change(text, json!({ "discarded": writes.len() })))
 }
 
 fn all(device: &Device) -> Result<Vec<Undelivered>> {

@@ -34,7 +34,7 @@ pub fn run(device: &Device, name: &str, sync_every: Duration, as_json: bool) -> 
                 Answer::new(lines.collect::<Vec<_>>().join("\n"), json)
             }
         };
-        answer.print(as_json)?;
+        answer.print_item(as_json)?;
     }
     Ok(())
 }

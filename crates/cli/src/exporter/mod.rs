@@ -134,7 +134,8 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
         {
             let (count, sink) = (exporter.exported, &exporter.sink);
             let text = format!("Exported {} to {sink}.", counted(count, "update"));
-            return Answer::new(text, json!({ "updates": count })).print(connection.access.json);
+            return Answer::of_change(text, json!({ "updates": count }))
+                .print(connection.access.json);
         }
         fetched.into_iter().for_each(|it| it.acknowledge(exporter.destination));
     }

@@ -111,7 +111,7 @@ pub fn run(options: &Options) -> Result<()> {
     let is_spread = lacking.is_empty() && (having.len() > 1 || silent.is_empty());
     (json["edges"], json["lacking"], json["silent"]) =
         (json!(having), json!(lacking), json!(silent));
-    let mut answer = Answer::new(text, json);
+    let mut answer = Answer::of_change(text, json);
     answer.shortfall = (!is_spread).then_some(
         "it is saved, but has not spread; see `driftwood status`, and apply it again to watch",
     );

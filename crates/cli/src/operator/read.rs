@@ -68,9 +68,9 @@ pub fn run(
     for page in client.pages(request) {
         let rows = page?.rows;
         if as_json {
-            rows.into_iter().try_for_each(|row| Answer::new("", row.into()).print(true))?;
+            rows.into_iter().try_for_each(|row| Answer::new("", row.into()).print_item(true))?;
         } else {
-            Answer::new(rows_table(&relation, &rows), json!(null)).print(false)?;
+            Answer::new(rows_table(&relation, &rows), json!(null)).print_item(false)?;
         }
     }
     Ok(())

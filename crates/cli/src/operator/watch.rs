@@ -73,7 +73,7 @@ pub fn run(Options { name, snapshot, cursor, connection }: Options) -> Result<()
         };
         json["cursor"] = json!(changes.cursor());
         if as_json || !text.is_empty() {
-            Answer::new(text, json).print(as_json)?;
+            Answer::new(text, json).print_item(as_json)?;
         }
     }
     Ok(())

@@ -45,7 +45,7 @@ pub fn run(Options { action, access }: Options) -> Result<()> {
         Action::List => list(&mut client)?,
         Action::Remove { id } => {
             client.remove_webhook(&WebhookId { id: id.clone() })?;
-            Answer::new(format!("Webhook {id} is removed."), json!({ "id": id }))
+            Answer::of_change(format!("Webhook {id} is removed."), json!({ "id": id }))
         }
     };
     answer.print(access.json)
@@ -63,7 +63,7 @@ fn add(client: &mut Client, view: String, url: String) -> Result<Answer> {
     let text = format!(
         "Webhook {id} posts each row that enters {view}.\nThe receiver checks signatures with {secret}"
     );
-    Ok(Answer::new(text, json!({ "id": id, "secret": secret })))
+    Ok(Answer::of_change(text, json!({ "id": id, "secret": secret })))
 }
 
 fn list(client: &mut Client) -> Result<Answer> {

@@ -133,7 +133,7 @@ pub fn report(
         json["written"] = count.into();
         text = format!("Wrote {}. {text}", counted(count, noun));
     }
-    Answer::new(text, json)
+    Answer::of_change(text, json)
 }
 
 /// Why a write failed. If it is in doubt, keeps its stamp and says how to settle it.

@@ -97,7 +97,7 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
     let restoration = charter.restoration;
     let manifest = Manifest { cluster, began_ms, restoration, layout: charter.layout, snapshots };
     manifest.save(backup)?;
-    Answer::new(text, json!(manifest)).print(site.json)
+    Answer::of_change(text, json!(manifest)).print(site.json)
 }
 
 /// Makes and locks the folder.

@@ -159,7 +159,7 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
     let (count, first) = (counted(targets.len(), "data folder"), targets[0].display());
     let text =
         format!("Wrote {count}, from {first} on. Start each edge on its own.\n{next}{renewed}");
-    Answer::new(text, json!({ "folders": targets, "backup_ms": manifest.began_ms }))
+    Answer::of_change(text, json!({ "folders": targets, "backup_ms": manifest.began_ms }))
         .print(site.json)
 }
 

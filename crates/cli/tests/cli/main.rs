@@ -20,6 +20,7 @@ mod login;
 mod mistakes;
 mod old_folders;
 mod operator;
+mod output;
 mod policies;
 mod proxies;
 mod recovery;

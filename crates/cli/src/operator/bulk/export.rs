@@ -62,7 +62,7 @@ pub fn run(Options { name, file, format, null, continuous, connection }: &Option
     };
     let rows = destination::replace(path, |file| export(&mut client, relation, csv, file))?;
     let text = format!("Wrote {} to {}.", counted(rows, "row"), path.display());
-    Answer::new(text, json!({ "rows": rows, "file": path })).print(connection.access.json)
+    Answer::of_change(text, json!({ "rows": rows, "file": path })).print(connection.access.json)
 }
 
 /// Writes JSON lines unless there is a `csv`. Returns how many rows there were.
