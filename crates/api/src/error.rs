@@ -37,6 +37,8 @@ pub enum ErrorCode {
     SlowRequest,
     /// 409: the request is well formed, but does not suit what this edge holds.
     Conflict,
+    /// 409: the stamp can no longer be committed, and an earlier commit of it may have counted.
+    InDoubt,
     /// 410: the key is of a day that its tally has closed.
     Closed,
     /// 413: the request or its answer is too large.

@@ -57,8 +57,8 @@ impl From<Refusal> for Failure {
             | Refusal::IssuerReplaced(_)
             | Refusal::NotDestroyed(_)
             | Refusal::NotSealed(_)
-            | Refusal::Unanswered
-            | Refusal::Sealed(_) => ErrorCode::Conflict,
+            | Refusal::Unanswered => ErrorCode::Conflict,
+            Refusal::Sealed(_) => ErrorCode::InDoubt,
             Refusal::UnknownRelation | Refusal::NotAKeeper(_) => ErrorCode::NotFound,
             Refusal::MayNotRead(_) | Refusal::MayNotWrite(_) | Refusal::AgainstPolicy(_) => {
                 ErrorCode::Forbidden
@@ -116,7 +116,7 @@ fn status(code: ErrorCode) -> StatusCode {
         ErrorCode::NotFound => StatusCode::NOT_FOUND,
         ErrorCode::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
         ErrorCode::SlowRequest => StatusCode::REQUEST_TIMEOUT,
-        ErrorCode::Conflict => StatusCode::CONFLICT,
+        ErrorCode::Conflict | ErrorCode::InDoubt => StatusCode::CONFLICT,
         ErrorCode::Closed => StatusCode::GONE,
         ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         ErrorCode::SlowDown => StatusCode::TOO_MANY_REQUESTS,

@@ -66,7 +66,7 @@ impl Readers {
         let queue = self.lock();
         let stalled = queue.waiting.values().take_while(|(since, _)| since.elapsed() >= limit);
         for (_, reader) in stalled.filter(|(_, reader)| reader.holds_replies.load(Relaxed)) {
-            reader.evicted.notify_one();
+            reader.evict();
         }
     }
 
@@ -86,7 +86,7 @@ impl Reader {
         if queue.waiting.len() >= WAITING_MAX
             && let Some((_, (_, slowest))) = queue.waiting.pop_first()
         {
-            slowest.evicted.notify_one();
+            slowest.evict();
         }
         let ticket = queue.next_ticket;
         queue.next_ticket += 1;
@@ -96,6 +96,10 @@ impl Reader {
 
     pub fn is_waiting(&self) -> bool {
         self.is_waiting.load(Relaxed)
+    }
+
+    pub fn evict(&self) {
+        self.evicted.notify_one();
     }
 
     /// Ends if the connection must give way.

@@ -175,6 +175,17 @@ impl Inbox {
         self.look(&self.reads, move |committed| read.take().map(|read| read(committed))).await?
     }
 
+    /// The same, as the last step of a write that the core has taken. It is never refused for overload,
+    /// which would say that the write had no effect.
+    pub async fn finish<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&mut Committed) -> T + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.send(Event::Refresh(None), None);
+        let mut read = Some(read);
+        self.look(&Budget::new(1), move |committed| read.take().map(|read| read(committed))).await
+    }
+
     /// Ends once the database itself has every earlier commit.
     pub async fn checkpoint(&self) -> Result<(), Failure> {
         self.send(Event::Checkpoint, None);

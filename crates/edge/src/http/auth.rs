@@ -7,7 +7,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use driftwood_flow::Claims;
+use driftwood_flow::{App, Claims};
 use driftwood_protocol::Caller;
 use tokio::time::sleep;
 
@@ -32,6 +32,41 @@ const ROUTES_WITHOUT_SEAL: [&str; 8] = [
     "/v1/stop",
 ];
 
+tokio::task_local! {
+    static PASS: Pass;
+}
+
+/// A request whose token was good when its headers came.
+pub(super) struct Admission {
+    pub pass: Pass,
+    charges: Charges,
+}
+
+impl Admission {
+    /// Runs the request's `handler`.
+    pub fn apply_to<T>(self, handler: impl Future<Output = T>) -> impl Future<Output = T> {
+        PASS.scope(self.pass, self.charges.apply_to(handler))
+    }
+}
+
+impl Service {
+    /// Judges this request's token again. Call it after each wait whose length the client can choose.
+    pub(super) fn check_token(&self) -> Result<(), Failure> {
+        let charter = self.charter.borrow().clone();
+        let checked = PASS.with(|pass| pass.check(&charter, &self.issuer_keys));
+        checked.map_err(|error| Failure::new(ErrorCode::Unauthorized, error.to_string()))
+    }
+
+    /// Whether this request is from a server or an operator, and not from one of the many devices.
+    pub(super) fn is_caller_trusted(&self) -> bool {
+        PASS.with(|pass| is_trusted(&self.version().app, &pass.claims.role))
+    }
+}
+
+fn is_trusted(app: &App, role: &str) -> bool {
+    is_operator(role) || app.may_write_tables(role) || app.may_export(role)
+}
+
 /// Lets a request through only with a good token, and adds its [`Caller`] and its [`Pass`] to it.
 pub(super) async fn require_token(
     State(service): Shared,
@@ -39,20 +74,19 @@ pub(super) async fn require_token(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
-    let (pass, charges) =
-        admit(&service, &visitor, request.uri().path(), request.headers()).await?;
-    request.extensions_mut().insert(pass.caller());
-    request.extensions_mut().insert(pass);
-    Ok(charges.apply_to(next.run(request)).await)
+    let admission = admit(&service, &visitor, request.uri().path(), request.headers()).await?;
+    request.extensions_mut().insert(admission.pass.caller());
+    request.extensions_mut().insert(admission.pass.clone());
+    Ok(admission.apply_to(next.run(request)).await)
 }
 
-/// Judges a request's token. Its handler must run under the charges.
+/// Judges a request's token.
 pub(super) async fn admit(
     service: &Pinned,
     visitor: &Visitor,
     path: &str,
     headers: &HeaderMap,
-) -> Result<(Pass, Charges), Failure> {
+) -> Result<Admission, Failure> {
     let unauthorized = |message: &str| Failure::new(ErrorCode::Unauthorized, message);
     let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let (_, token) = (header.and_then(|header| header.split_once(' ')))
@@ -61,15 +95,12 @@ pub(super) async fn admit(
     let pass = verify(service, visitor, token).await;
     let pass = pass.map_err(|error| unauthorized(&error.to_string()))?;
     let claims = &pass.claims;
-    let is_trusted = is_operator(&claims.role)
-        || service.app.may_write_tables(&claims.role)
-        || service.app.may_export(&claims.role);
     let charges = Charges::default();
-    charges.add(visitor.admit((!is_trusted).then_some(&claims.sub))?);
+    charges.add(visitor.admit((!is_trusted(&service.app, &claims.role)).then_some(&claims.sub))?);
     if !ROUTES_WITHOUT_SEAL.contains(&path) {
         service.check_seal_key()?;
     }
-    Ok((pass, charges))
+    Ok(Admission { pass, charges })
 }
 
 /// An issuer may sign with a new key at any time, so a key that is not known is asked for.

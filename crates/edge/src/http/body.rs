@@ -52,15 +52,20 @@ impl Service {
         let too_slow = |_| Failure::new(ErrorCode::SlowRequest, "the body came too slowly");
         let mut deadline = Instant::now() + GRACE;
         let mut received = Charged(Vec::new(), self.charge(0)?);
-        while let Some(frame) = timeout_at(deadline, body.frame()).await.map_err(too_slow)? {
+        let upload = self.uploads.begin(!self.is_caller_trusted());
+        loop {
+            let next = upload.unless_ended(timeout_at(deadline, body.frame())).await?;
+            let Some(frame) = next.map_err(too_slow)? else { break };
             let frame = frame.map_err(|_| Failure::invalid("the body was cut short"))?;
             let Ok(data) = frame.into_data() else { continue };
             check((received.0.len() + data.len()) as u64)?;
+            upload.add(data.len());
             received.1.merge(self.charge(data.len())?);
             received.0.extend_from_slice(&data);
             let earned = Duration::from_secs_f64(data.len() as f64 / SLOWEST_BYTES_PER_S);
             deadline = (deadline + earned).min(Instant::now() + 3 * GRACE);
         }
+        self.check_token()?;
         let bytes = Bytes::from_owner(received);
         Charges::current().add(bytes.clone());
         Ok(bytes)

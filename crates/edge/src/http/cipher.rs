@@ -34,13 +34,8 @@ impl Cipher {
         self.close(&stamp_purpose(caller), &stamp.encode())
     }
 
-    pub fn open_stamp(&self, caller: &Caller, text: &str) -> Result<Stamp, Failure> {
-        let stamp = self.open(&stamp_purpose(caller), text).and_then(|b| Stamp::decode(&b).ok());
-        stamp.ok_or_else(|| {
-            Failure::invalid(
-                "this cluster made no such stamp for this caller; prepare the write again",
-            )
-        })
+    pub fn open_stamp(&self, caller: &Caller, text: &str) -> Option<Stamp> {
+        Stamp::decode(&self.open(&stamp_purpose(caller), text)?).ok()
     }
 
     pub fn read_token(&self, token: &ReadToken) -> String {

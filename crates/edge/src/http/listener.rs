@@ -11,6 +11,7 @@ use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::server::TlsStream;
+use tokio_util::io::InspectReader;
 
 use super::{
     BUFFERS_BYTES, Service,
@@ -207,6 +208,11 @@ async fn answer_requests(
     // Boxed, so that a connection holds a handler's memory only while it has a request.
     let handle = service_fn(|request: hyper::Request<_>| {
         respond(router, service, &guest.visitor, turn, request.map(Body::new)).boxed()
+    });
+    let stream = InspectReader::new(stream, |bytes: &[u8]| {
+        if !guest.visitor.may_send(bytes.len()) {
+            guest.reader.evict();
+        }
     });
     let mut connection = pin!(
         http1::Builder::new()

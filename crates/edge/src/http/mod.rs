@@ -27,6 +27,7 @@ mod search;
 mod single_flight;
 mod survey;
 mod threshold;
+mod uploads;
 mod visitor;
 mod webhooks;
 mod write;
@@ -65,6 +66,7 @@ pub(crate) use survey::Surveyor;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tower_http::cors::CorsLayer;
+pub(crate) use uploads::Uploads;
 use utoipa::openapi::{
     self, ContentBuilder, Ref, ResponseBuilder,
     security::{HttpAuthScheme, HttpBuilder, SecurityScheme},
@@ -102,6 +104,7 @@ pub(crate) struct Service {
     pub keyring: Arc<Keyring>,
     pub issuer_keys: Arc<IssuerKeys>,
     pub buffers: Budget,
+    pub uploads: Uploads,
     /// The kernel's memory for packs on fast links.
     pub large_bursts: Budget,
     pub admission_control: AdmissionControl,
@@ -203,11 +206,10 @@ async fn respond(
     }
     let sync = async |request: Request| {
         let (service, (head, body)) = (Pinned::from_ref(service), request.into_parts());
-        let (pass, charges) =
-            auth::admit(&service, visitor, head.uri.path(), &head.headers).await?;
-        let caller = Extension(pass.caller());
+        let admission = auth::admit(&service, visitor, head.uri.path(), &head.headers).await?;
+        let caller = Extension(admission.pass.caller());
         let sync = device::sync(State(service), caller, Extension(turn), head.headers, body);
-        charges.apply_to(sync).await
+        admission.apply_to(sync).await
     };
     let handle = |request| sync(request).map(IntoResponse::into_response);
     Ok(conclude(service, device::SYNC_ROUTE, request, handle).await)

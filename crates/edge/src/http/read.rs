@@ -170,6 +170,7 @@ impl Pinned {
             Err(failure) if failure.is_of_disk() => reach().await?,
             outcome => outcome?,
         };
+        self.check_token()?;
         Ok(Some(token))
     }
 

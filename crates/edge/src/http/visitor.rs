@@ -13,18 +13,31 @@ use driftwood_protocol::Charter;
 
 use crate::{
     api::ErrorCode,
+    budget::{Budget, Share},
     failure::Failure,
     tokens::{IssuerKeys, Pass, TokenError},
 };
 
 /// Connections, and also requests, for each subject that is not trusted. A device needs one.
 const PLACES_MAX: usize = 8;
+/// Any connection may send this much before it has shown a token: twice the longest one.
+const STRANGER_BYTES: usize = 32 << 10;
+/// So many may have sent more. A connection's buffer grows with what it has read, to twice the limit on headers.
+const LARGE_STRANGERS_MAX: usize = 256;
 
 /// What each subject holds.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Subjects {
     connections: Counts,
     requests: Counts,
+    large_strangers: Budget,
+}
+
+impl Default for Subjects {
+    fn default() -> Self {
+        let (connections, requests) = Default::default();
+        Self { connections, requests, large_strangers: Budget::new(LARGE_STRANGERS_MAX) }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -47,16 +60,37 @@ struct Visit {
     /// With the subject that this connection counts against.
     place: Option<Place>,
     requests: u64,
+    /// What it has sent without a token, and its place among those who have sent much.
+    stranger: (usize, Option<Share>),
 }
 
 impl Visitor {
     pub fn new(subjects: Subjects) -> Self {
-        Self(Arc::new(Mutex::new(Visit { subjects, token: None, place: None, requests: 0 })))
+        Self(Arc::new(Mutex::new(Visit {
+            subjects,
+            token: None,
+            place: None,
+            requests: 0,
+            stranger: (0, None),
+        })))
     }
 
     /// How many requests have been let through.
     pub fn requests(&self) -> u64 {
         lock(&self.0).requests
+    }
+
+    /// Notes that so many `bytes` have been read. Says whether the connection may stay.
+    pub fn may_send(&self, bytes: usize) -> bool {
+        let Visit { subjects, requests: 0, stranger: (sent, place), .. } = &mut *lock(&self.0)
+        else {
+            return true;
+        };
+        *sent += bytes;
+        if *sent > STRANGER_BYTES && place.is_none() {
+            *place = subjects.large_strangers.try_take(1);
+        }
+        *sent <= STRANGER_BYTES || place.is_some()
     }
 
     pub fn verify(
@@ -77,7 +111,7 @@ impl Visitor {
     /// the request until its place is dropped.
     pub fn admit(&self, subject: Option<&str>) -> Result<Option<Place>, Failure> {
         let mut visit = lock(&self.0);
-        let Subjects { connections, requests } = visit.subjects.clone();
+        let Subjects { connections, requests, .. } = visit.subjects.clone();
         if visit.place.as_ref().map(|place| place.subject.as_str()) != subject {
             let refusal = "connections; close one";
             visit.place = subject.map(|it| connections.enter(it, refusal)).transpose()?;
@@ -85,6 +119,7 @@ impl Visitor {
         let refusal = "unanswered requests; wait for one";
         let place = subject.map(|it| requests.enter(it, refusal)).transpose()?;
         visit.requests += 1;
+        visit.stranger = (0, None);
         Ok(place)
     }
 }

@@ -2,13 +2,13 @@
 
 use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_flow::{Definition, Edit, Relation, RelationId, TallyKind, TallyOp, TallyOpError};
-use driftwood_protocol::{Caller, Durability, Refusal, Request, Response, Write};
+use driftwood_protocol::{Caller, Durability, Refusal, Request, Response, Stamp, Write};
 
 use super::{Pinned, Shared};
 use crate::{
     api::{
-        CommitRequest, Operation, PrepareReply, PrepareRequest, WriteReply, WriteRequest,
-        columns_from_json, row_from_json, whole_key_from_json,
+        CommitRequest, ErrorCode, Operation, PrepareReply, PrepareRequest, WriteReply,
+        WriteRequest, columns_from_json, row_from_json, whole_key_from_json,
     },
     failure::Failure,
 };
@@ -79,13 +79,12 @@ pub(super) async fn commit(
     let limit_bytes = service.commit_limit_bytes(&caller);
     let (CommitRequest { stamp, wait, token }, _charge) =
         service.receive_json(body, limit_bytes).await?;
-    let request =
-        Request::Commit(service.keyring.keys().cipher.open_stamp(&caller, &stamp)?, wait.into());
+    let request = Request::Commit(service.open_stamp(&caller, &stamp)?, wait.into());
     let earlier = service.reach(token).await?;
     let response = match (service.inbox.request(request).await?, earlier) {
         (Response::Written(Durability::Safe, own), Some(earlier)) => {
             // A safe write shows here, so this edge's own edits stand for it.
-            let join = service.inbox.read(move |edge| Ok(edge.join_read_tokens(earlier, &own)));
+            let join = service.inbox.finish(move |edge| edge.join_read_tokens(earlier, &own));
             Response::Written(Durability::Safe, join.await?)
         }
         (response, _) => response,
@@ -106,6 +105,21 @@ impl Pinned {
             service.inbox.request(Request::Under(service.app.digest(), request)).await
         };
         self.clone().until_current(attempt).await
+    }
+
+    /// Under a key that has been dropped, nothing tells a stamp that has counted from a forged one.
+    fn open_stamp(&self, caller: &Caller, text: &str) -> Result<Stamp, Failure> {
+        self.keyring.keys().cipher.open_stamp(caller, text).ok_or_else(|| {
+            let advice = "commit a stamp unchanged, with the subject and role that prepared it";
+            if !self.charter.borrow().secrets.has_dropped_a_seal_key() {
+                return Failure::invalid(format!("this cluster made no such stamp for this caller; {advice}"));
+            }
+            let message = format!(
+                "this stamp cannot be opened; {advice}. If it is from before the seal key was rotated, \
+                 an earlier commit of it may have counted, so read before you write it again"
+            );
+            Failure::new(ErrorCode::InDoubt, message)
+        })
     }
 
     fn written(&self, response: Response) -> Result<Json<WriteReply>, Failure> {

@@ -118,6 +118,7 @@ impl Server {
             issuer_keys: Arc::new(IssuerKeys::load(&data)),
             admission_control: AdmissionControl::default(),
             buffers: Budget::new(http::BUFFERS_BYTES),
+            uploads: http::Uploads::default(),
             large_bursts: Budget::new(LARGE_BURSTS_BYTES),
             retry_slots: RetrySlots::new(Instant::now()),
             snapshots: http::Snapshots::of(data.clone()),

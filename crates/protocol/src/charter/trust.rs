@@ -114,6 +114,11 @@ impl Secrets {
         }
     }
 
+    /// Whether a key that once sealed no longer opens.
+    pub fn has_dropped_a_seal_key(&self) -> bool {
+        !self.seal_floor.1.is_empty()
+    }
+
     /// Lets `key` open.
     pub fn add_seal_key(&mut self, key: &str) {
         if !self.seal_keys().any(|known| known == key) {
