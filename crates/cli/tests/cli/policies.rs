@@ -23,6 +23,21 @@ fn give_token(desk: &Desk, game: &str) {
 }
 
 #[test]
+#[should_panic(expected = "does not take some writes yet")]
+fn known_issue_a_write_waits_after_a_change_of_both_claims_and_key() {
+    let desk = Desk::new(&[SQL, POLICIES].concat());
+    let _cluster = desk.up(1);
+    desk.run("token ada --role phone --claim game=chess --save ada.toml");
+    desk.run("device phone init app.sql --profile ada.toml");
+    desk.run("device phone add plays chess");
+    desk.run("rotate token-key");
+    desk.run("rotate token-key --finish");
+    give_token(&desk, "darts");
+    desk.run("device phone sync");
+    assert_eq!(desk.run("export plays --format csv").trim(), "game,count\nchess,1");
+}
+
+#[test]
 fn a_device_outlives_changes_of_its_claims_of_the_policies_and_of_the_key() {
     let desk = Desk::new(SQL);
     let _cluster = desk.up(1);

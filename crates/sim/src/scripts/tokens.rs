@@ -126,6 +126,19 @@ fn known_issue_each_abandoned_edit_leaves_a_gap() {
 }
 
 #[test]
+#[should_panic(expected = "gaps are left of adds")]
+fn known_issue_each_abandoned_add_leaves_a_gap() {
+    let mut world = settled(3).unwrap();
+    for _ in 0..100 {
+        let [_abandoned, stamp] = [(); 2].map(|()| world.prepare(A, vec![add(0)]).unwrap());
+        world.token_of_a_commit(A, stamp).unwrap();
+    }
+    world.run_for(60_000).unwrap();
+    let gaps = world.status(A).ledgers[0].gaps;
+    assert!(gaps < 50, "{gaps} gaps are left of adds that were never committed");
+}
+
+#[test]
 fn prepared_adds_share_a_mark_and_only_an_abandoned_one_leaves_a_gap() -> Result<()> {
     let mut world = settled(3)?;
     let writers = world.status(A).ledgers[0].writers;
