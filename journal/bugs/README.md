@@ -9,6 +9,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An edge that was away waited for a dead one](waiting-for-an-away-edge.md)
 - [A keeper on a backup from a pact never merged with its mates](backup-from-a-lost-pact.md)
 - [`backup` refused its own unfinished folder, and any cluster whose seats were moving](backup-refused.md)
+- [A later line of a bulk write lost to an earlier one](bulk-write-lost-its-order.md)
 - [A cap once seemed to take 32 s to spread among 1,000 edges](cap-lag-of-32-s.md)
 - [A carrier showed a batch that its keepers would never count](carried-batch-behind-a-gap.md)
 - [Keepers overlook a carrier's lost sum while other ledgers count](carriers-lost-sum.md)
@@ -18,6 +19,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An edge or a phone whose clock said 1970 refused the cluster's certificates](clock-at-1970.md)
 - [A cloned phone was told "safe" of an add that was lost](cloned-phone-told-safe.md)
 - [A clone's write could count in part](clones-write-in-part.md)
+- [A closed day put every key in a set](closed-day-in-every-set.md)
 - [Edges that were short of CPU made each other slower, and never recovered from a split](collapse-after-a-split.md)
 - [`replace` did not say whom it waited for, and `cluster up` gave up on an edge that was catching up](commands-that-waited-in-silence.md)
 - [A file that passed the check of its joins could still use up an edge's memory](computed-text.md)
@@ -42,6 +44,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`backup` could succeed with no snapshot at all](empty-backup.md)
 - [Under steady load a lost total was never found, and hid every add](epochs-starved-roll-calls.md)
 - [A lone edge took any missing witness for a reboot](erased-witness-taken-for-a-reboot.md)
+- [A command's exit status followed its output, and not its effect](exit-status-followed-the-output.md)
 - [A balance of zero, and an empty table, did not survive an export and an import](export-and-import-differ.md)
 - [The simulator failed sound histories](false-alarms-of-the-simulator.md)
 - [A cut-off keeper believed a phone which said that its batch had been safe](false-claim-of-safe.md)
@@ -86,14 +89,18 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Adds that passed a lost total during the search for it were called safe](lost-totals-that-still-hide-adds.md)
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
 - [A lost disk took only part of a write with edits and adds](mixed-write-in-part.md)
+- [A new edge took writes that the cluster forbade](new-edge-had-no-rules.md)
 - [A view with large values could not be paged](next-too-large.md)
 - [An offline phone was refused a write that it could have made online](offline-write-refused.md)
+- [An old page, or a redo log without its end, was served as whole](old-parts-served-as-whole.md)
 - [An older row came back until the write that removed it arrived](older-row-comes-back.md)
 - [One bad sector could take both copies of a phone's record](one-sector-took-both-records.md)
 - [Damage to a page's header hid rows from a running replica](page-header-hides-rows.md)
 - [A `PN_COUNTER` stopped counting in silence](pn-counter-stops.md)
+- [A power cut in a large write was called damage](power-cut-called-damage.md)
 - [After a power cut, edges waited for one that had died long before](power-cut-with-witnesses-in-memory.md)
 - [A wiped keeper lost a second on every other page of its backlog](question-overtakes-an-acknowledgement.md)
+- [A write that had counted was answered as if it had not](refusal-of-a-write-that-counted.md)
 - [One write that a new role might not make held up all later ones](refused-write-blocks-later-ones.md)
 - [An edge that had taken many edits alone froze when it rejoined](rejoining-with-many-edits.md)
 - [A replaced machine's saved writes were shut out, and its advice lost them](replaced-machines-writes.md)
@@ -105,6 +112,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A cluster that was restored with an older folder never became ready](restore-with-old-keys.md)
 - [`retire` dropped adds that were waiting for a ledger that did not exist yet](retire-after-an-interrupted-seal.md)
 - [One `revoke` on a fast clock undid all revocations, and later ones too](revoke-with-a-fast-clock.md)
+- [A revoked token finished a slow request](revoked-token-finished-its-request.md)
 - [An edge owed for roll calls without bound](roll-call-debt.md)
 - [`rotate` went on waiting for an edge that had been retired](rotation-waited-for-a-retired-edge.md)
 - [A phone was sent rows that its view leaves out](rows-outside-a-view.md)
@@ -129,8 +137,10 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A list was called current though its counts were over five seconds old](stale-lists-called-current.md)
 - [A wiped edge believed a mate's stale note, and listed a safely deleted row](stale-note-of-an-absence.md)
 - [A game that was rolled back could leave its record's second copy stale](stale-spare-after-a-rollback.md)
+- [Strangers' headers, and four phones' stalled uploads, took everybody's room](stalled-senders-took-the-room.md)
 - [The length of a stamp told a writer the total](stamp-length.md)
 - [A write could be prepared, and then not committed](stamp-too-long-to-commit.md)
+- [Edges that were starved of CPU gave stale answers](starved-edges.md)
 - [A stolen edge could end a seat for good](stolen-edge-ended-a-seat.md)
 - [A stolen edge could plant a token key, and lock the operator out](stolen-edge-planted-a-key.md)
 - [A stolen administrator's token could outlast every rotation](stolen-token-changed-keys.md)
@@ -139,7 +149,9 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A stranger could hold twice the documented memory on each connection](strangers-headers.md)
 - [Subscribing to a view that the phone computed emptied it](subscribing-empties-a-view.md)
 - [A stored sum outlived its shares, and hid safe adds after a restart](sum-that-outlived-its-shares.md)
+- [A sync mixed the rights of two tokens, and of old files](sync-mixed-rights.md)
 - [A test of the load tool's slow link counted the sender's buffer as the phone's](test-counts-the-senders-buffer.md)
+- [Text after a claim was joined to the claim's name](text-after-a-claim.md)
 - [A wiped edge answered without a safe delete that a joining edge still had](third-copy-on-a-joining-edge.md)
 - [A waiting read was answered after its role had lost the grant](threshold-after-revoke.md)
 - [A read token died at its edge's 17th power cut](token-after-17-power-cuts.md)

@@ -9,19 +9,20 @@ use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 
 use crate::shell::root;
 
-fn documents(folder: &Path) -> Vec<PathBuf> {
+/// The files under `folder` with this `extension`.
+pub fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
     let is_made =
         |path: &Path| ["target", "node_modules", ".git"].iter().any(|it| path.ends_with(it));
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let below = |path: PathBuf| match path.is_dir() {
-        true => documents(&path),
-        false => Vec::from_iter(path.extension().is_some_and(|it| it == "md").then_some(path)),
+        true => files(&path, extension),
+        false => Vec::from_iter(path.extension().is_some_and(|it| it == extension).then_some(path)),
     };
     paths.filter(|path| !is_made(path)).flat_map(below).collect()
 }
 
 /// The anchor of each heading, as GitHub makes it.
-fn anchors(text: &str) -> Vec<String> {
+pub fn anchors(text: &str) -> Vec<String> {
     let (mut anchors, mut heading) = (Vec::new(), None::<String>);
     for event in Parser::new(text) {
         match (event, &mut heading) {
@@ -50,7 +51,7 @@ fn leads_somewhere(from: &Path, link: &str) -> bool {
 #[test]
 fn every_link_in_the_documents_leads_somewhere() {
     let mut broken = Vec::new();
-    for document in documents(root()) {
+    for document in files(root(), "md") {
         let text = fs::read_to_string(&document).unwrap();
         for event in Parser::new_ext(&text, Options::ENABLE_TABLES) {
             if let Event::Start(Tag::Link { dest_url, .. } | Tag::Image { dest_url, .. }) = event

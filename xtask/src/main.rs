@@ -8,6 +8,8 @@ mod faults;
 mod fuzz;
 mod javascript;
 #[cfg(test)]
+mod known_issues;
+#[cfg(test)]
 mod links;
 mod mutants;
 mod python;
