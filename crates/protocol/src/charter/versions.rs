@@ -231,6 +231,20 @@ mod tests {
     }
 
     #[test]
+    fn an_old_grant_widens_the_limits_of_one_that_stands_and_gives_no_right() {
+        let file = |grants| format!("CREATE TABLE c (id BIGINT PRIMARY KEY, n COUNTER); {grants}");
+        let limited = |amount| format!("GRANT INSERT ON c TO p WITH (max_amount = {amount});");
+        let (table, mut versions) = ("GRANT INSERT ON t TO p;", founded());
+        for (grants, amount) in
+            [(limited(9), Some(9)), (limited(5) + table, Some(9)), (table.into(), None)]
+        {
+            versions = after(&versions, &file(grants)).unwrap();
+            let counter = versions.current().unwrap().app.find("c").unwrap();
+            assert_eq!(versions.vocabulary().may_write("p", counter).map(|it| it.amount), amount);
+        }
+    }
+
+    #[test]
     fn a_view_that_devices_once_read_comes_back_to_them_only_as_they_read_it() {
         let view = |columns| format!("CREATE VIEW v AS SELECT {columns} FROM t;");
         let granted = |columns| view(columns) + "GRANT SELECT ON v TO phone;";

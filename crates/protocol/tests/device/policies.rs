@@ -84,6 +84,24 @@ fn writes_under_earlier_claims_count_once_and_take_no_writer_and_leave_no_token_
 }
 
 #[test]
+fn a_write_needs_one_tokens_limits_and_that_same_tokens_policy() {
+    let with_guests = |app: &App| {
+        let grant = "GRANT INSERT ON impressions TO guest WITH (max_amount = 5);";
+        Arc::new(App::from_sql(&[app.source(), grant].concat()).unwrap())
+    };
+    let (mut cluster, mut phone) = (Cluster::new(3), on_side(with_guests(&APP), 1));
+    for (campaign, amount) in [(1, 6), (2, 6), (2, 3)] {
+        let write = (id("impressions"), campaign.into(), Add(amount));
+        phone.device.write(&mut phone.disk, [write]).unwrap();
+    }
+    cluster.apply(0, with_guests(&confined()));
+    cluster.run(20_000);
+    phone.take_token("guest", Claims::new("a"));
+    assert_eq!(phone.sync(&mut cluster, 0).refused, 1);
+    assert_eq!([1, 2].map(|it| cluster.settled_count(it)), [6, 3]);
+}
+
+#[test]
 fn a_write_that_a_later_policy_forbids_is_refused_whole_and_kept_and_holds_up_nothing() {
     let (mut cluster, mut phone) = (Cluster::new(3), on_side(APP.clone(), 1));
     cluster.set_campaign(3, 1);
