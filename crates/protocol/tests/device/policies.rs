@@ -94,6 +94,7 @@ fn a_write_needs_one_tokens_limits_and_that_same_tokens_policy() {
         let write = (id("impressions"), campaign.into(), Add(amount));
         phone.device.write(&mut phone.disk, [write]).unwrap();
     }
+    cluster.apply(0, with_guests(&APP));
     cluster.apply(0, with_guests(&confined()));
     cluster.run(20_000);
     phone.take_token("guest", Claims::new("a"));
