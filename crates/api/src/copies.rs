@@ -6,7 +6,7 @@ use driftwood_protocol::Layout;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{EdgeReport, LedgerStatus};
+use crate::{EdgeReport, LedgerStatus, SENDERS_LEDGER, webhooks};
 
 /// A ledger, as those of its keepers that answer describe it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -70,12 +70,20 @@ pub(super) fn ledgers(edges: &[EdgeReport], layout: &Layout) -> BTreeMap<u16, Le
             accounts.insert(status.edge, kept);
         }
     }
-    let report = |(id, (keepers, accounts))| (id, LedgerReport::new(id, keepers, &accounts));
+    let report = |(id, (keepers, accounts))| {
+        let copying = (id == SENDERS_LEDGER.0).then(|| webhooks::copying_senders(edges, layout));
+        (id, LedgerReport::new(id, keepers, &accounts, &copying.unwrap_or_default()))
+    };
     ledgers.into_iter().map(report).collect()
 }
 
 impl LedgerReport {
-    fn new(id: u16, keepers: BTreeSet<u16>, accounts: &Accounts) -> Self {
+    fn new(
+        id: u16,
+        keepers: BTreeSet<u16>,
+        accounts: &Accounts,
+        copying_senders: &BTreeSet<u16>,
+    ) -> Self {
         let all = || accounts.values();
         let seats_where = |holds: fn(&LedgerStatus) -> bool| {
             BTreeSet::from_iter(accounts.iter().filter(|(_, it)| holds(it)).map(|(&seat, _)| seat))
@@ -97,10 +105,12 @@ impl LedgerReport {
             keepers,
             ..Self::default()
         };
+        report.recovering.extend(copying_senders);
         let short = &(&report.recovering | &report.behind) | &report.destroyed;
         report.copies = accounts.keys().filter(|seat| !short.contains(seat)).count();
         report.trouble = report.describe_trouble();
-        report.advice = report.advise(id, &down, all().any(|it| it.copying_export));
+        let is_copying_export = all().any(|it| it.copying_export);
+        report.advice = report.advise(id, &down, is_copying_export, !copying_senders.is_empty());
         report.whole = report.trouble.is_none() && !report.is_short();
         report.state = match &report.trouble {
             Some(trouble) => trouble.clone(),
@@ -129,7 +139,13 @@ impl LedgerReport {
         texts.reduce(|all, next| format!("{all}; {next}"))
     }
 
-    fn advise(&self, id: u16, down: &[u16], is_copying_export: bool) -> Option<String> {
+    fn advise(
+        &self,
+        id: u16,
+        down: &[u16],
+        is_copying_export: bool,
+        is_copying_events: bool,
+    ) -> Option<String> {
         let start = match down {
             [seat] => {
                 format!("Start edge {seat}, or if it is gone, `driftwood cluster replace {seat}`.")
@@ -160,6 +176,9 @@ impl LedgerReport {
                 .into()
         } else if is_copying_export {
             "A keeper is copying what is not yet exported. That ends sooner if the exporter runs."
+                .into()
+        } else if is_copying_events {
+            "A keeper is copying the events that wait for a webhook. Erase no disk until it has."
                 .into()
         } else if self.trouble.is_some() {
             format!(

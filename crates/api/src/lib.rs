@@ -44,7 +44,7 @@ pub use values::{
     value_from_json, value_from_text, value_to_json, whole_key_from_json,
 };
 pub use verdict::Severity;
-pub use webhooks::{Webhook, WebhookId, WebhookStatus};
+pub use webhooks::{SENDERS_LEDGER, Webhook, WebhookId, WebhookStatus};
 pub use write::{
     CommitRequest, Durability, Operation, PrepareReply, PrepareRequest, WriteReply, WriteRequest,
 };

@@ -1,10 +1,17 @@
 //! Webhooks: how an administrator names one, and how its deliveries are going.
 
+use std::collections::BTreeSet;
+
+use driftwood_protocol::{Election, Layout, LedgerId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::ClusterStatus;
+use crate::{ClusterStatus, EdgeReport, EdgeStatus};
 
+/// The ledger whose keepers send webhooks. It is whole only if each has the others' events.
+pub const SENDERS_LEDGER: LedgerId = LedgerId(0);
+/// By how much an event's reported age may be too low, since it is rounded and measured once a second.
+const AGE_SLACK_S: u64 = 3;
 /// After which `status` fails.
 const OVERDUE_S: u64 = 300;
 
@@ -42,6 +49,34 @@ pub struct WebhookStatus {
     pub last_failure: Option<String>,
     /// Why this edge cannot record new events, if that is so.
     pub blocked_by: Option<String>,
+    /// The edges whose whole queue this one has copied. An edge of an earlier release does not say.
+    #[serde(default)]
+    pub copied_from: Option<Vec<u16>>,
+}
+
+/// The senders that may lack an event which waits at another edge.
+pub(super) fn copying_senders(edges: &[EdgeReport], layout: &Layout) -> BTreeSet<u16> {
+    let statuses = || edges.iter().flat_map(|edge| &edge.status);
+    let is_sender = |it: &&EdgeStatus| Election::electors(layout).iter().any(|id| id.0 == it.edge);
+    let is_copying = |sender: &&EdgeStatus| {
+        let mut others = statuses().filter(|other| other.edge != sender.edge);
+        others.any(|other| other.webhooks.iter().any(|it| may_lack(sender, other.edge, it)))
+    };
+    statuses().filter(is_sender).filter(is_copying).map(|it| it.edge).collect()
+}
+
+/// Whether `sender` may lack some event of `queue`, which is at the edge `holder`.
+fn may_lack(sender: &EdgeStatus, holder: u16, queue: &WebhookStatus) -> bool {
+    match sender.webhooks.iter().find(|own| own.id == queue.id) {
+        _ if queue.waiting == 0 => false,
+        None => true,
+        Some(WebhookStatus { copied_from: Some(edges), .. }) => !edges.contains(&holder),
+        // An earlier release gives only counts. They must agree if an event is older than its process.
+        Some(own) => {
+            own.waiting != queue.waiting
+                && queue.waited_s >= sender.uptime_s.saturating_sub(AGE_SLACK_S)
+        }
+    }
 }
 
 fn all(survey: &ClusterStatus) -> impl Iterator<Item = &WebhookStatus> {
@@ -62,7 +97,7 @@ pub(super) fn note(survey: &ClusterStatus) -> Option<String> {
 }
 
 fn describe(status: &WebhookStatus) -> String {
-    let WebhookStatus { id, view, waiting, waited_s, last_failure, blocked_by } = status;
+    let WebhookStatus { id, view, waiting, waited_s, last_failure, blocked_by, .. } = status;
     let mut line = format!(
         "Events that wait for webhook {id} on {view}: {waiting}. The oldest has waited {waited_s} s."
     );

@@ -85,9 +85,11 @@ pub(super) async fn amend(
         service.check_joins(version.app).await?;
     }
     let charter = if dry_run { Box::default() } else { charter };
-    let Response::Amended(testimony) = service.inbox.request(Request::Amend(charter)).await? else {
+    let Response::Amended(mut testimony) = service.inbox.request(Request::Amend(charter)).await?
+    else {
         unreachable!("an amendment is answered by Amended");
     };
+    service.webhooks.qualify(&mut testimony).await;
     Ok(Json(testimony))
 }
 

@@ -113,7 +113,7 @@ impl Server {
             charter: charter.clone(),
             inbox,
             links: links.clone(),
-            webhooks: Default::default(),
+            webhooks: webhooks::Hooks::new(&data),
             keyring: keyring.clone(),
             issuer_keys: Arc::new(IssuerKeys::load(&data)),
             admission_control: AdmissionControl::default(),
@@ -178,7 +178,7 @@ impl Server {
             }
         };
         runtime.spawn(service.issuer_keys.clone().keep_current(charter.clone()));
-        runtime.spawn(webhooks::supervise(service.clone(), data.clone()));
+        runtime.spawn(webhooks::supervise(service.clone()));
         if let Some(certificate) = service.public_certificate.clone() {
             runtime.spawn(certificate.keep_current());
         }

@@ -21,7 +21,7 @@ use tokio::{
 
 use super::{
     Hook, PAUSE, POLL, lock, now_s,
-    queue::{News, QueueError},
+    queue::{News, QueueError, is_last},
     senders,
 };
 use crate::{http::Service, links::Links, network::Stream, tls::WEBHOOKS_ALPN};
@@ -56,7 +56,10 @@ pub(super) async fn keep_told(
         hook.told.fetch_max(position, Relaxed);
         let has_all_before = told == 0 || receipt.queue == their_queue;
         told = if has_all_before { position } else { 0 };
-        (their_queue, ask_at) = (receipt.queue, Instant::now() + PAUSE);
+        lock(&hook.receipts).insert(to, told);
+        // A new queue learns only from a second offer that it has everything.
+        let pause = if receipt.queue == their_queue { PAUSE } else { Duration::ZERO };
+        (their_queue, ask_at) = (receipt.queue, Instant::now() + pause);
     }
 }
 
@@ -67,10 +70,21 @@ pub(crate) async fn answer(
     service: &Service,
     check_peer: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
+    let mut named_queue = 0;
     loop {
-        let offer = read(stream).await?;
+        let offer: WebhookOffer = read(stream).await?;
         check_peer()?;
-        write(stream, &take(offer, from, service).await).await?;
+        let (webhook, is_last) = (offer.webhook, is_last(&offer));
+        let receipt = take(offer, from, service).await;
+        // Until the other has read a receipt from this queue, it may skip what it gave an earlier one.
+        let has_all = is_last && receipt.queue != 0 && receipt.queue == named_queue;
+        named_queue = receipt.queue;
+        match service.webhooks.get(webhook) {
+            Some(hook) if has_all => _ = lock(&hook.copied_from).insert(from),
+            Some(hook) => _ = lock(&hook.copied_from).remove(&from),
+            None => {}
+        }
+        write(stream, &receipt).await?;
     }
 }
 
@@ -100,8 +114,9 @@ pub(crate) async fn is_confirmed(
     let confirmations = FuturesUnordered::new();
     for &to in &senders {
         confirmations.push(async move {
-            let mut peer = Peer { to, links: &service.links, stream: None };
             loop {
+                // A second empty offer on one connection would say that this edge has no more events.
+                let mut peer = Peer { to, links: &service.links, stream: None };
                 let offer = WebhookOffer { webhook, ..Default::default() };
                 let receipt = match to == service.seat {
                     true => Ok(take(offer, to, service).await),

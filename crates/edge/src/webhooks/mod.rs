@@ -13,10 +13,11 @@ mod event;
 pub(crate) mod exchange;
 mod queue;
 mod receiver;
+mod testimony;
 mod watcher;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     sync::{
@@ -43,8 +44,10 @@ const PAUSE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(200);
 
 /// The webhooks for which this edge has a queue, by id.
-#[derive(Default)]
-pub(crate) struct Hooks(Mutex<BTreeMap<u64, Arc<Hook>>>);
+pub(crate) struct Hooks {
+    running: Mutex<BTreeMap<u64, Arc<Hook>>>,
+    folder: PathBuf,
+}
 
 /// What the tasks of one webhook share.
 struct Hook {
@@ -59,6 +62,10 @@ struct Hook {
     relieved_at: Mutex<Instant>,
     /// The position in the queue up to which some other sender has given a receipt.
     told: AtomicI64,
+    /// For each other sender, the position up to which it has all of the queue.
+    receipts: Mutex<BTreeMap<EdgeId, i64>>,
+    /// The edges whose last offer completed the copy of their queue in this one.
+    copied_from: Mutex<BTreeSet<EdgeId>>,
     /// Whether the last look at the view succeeded, so that the next finds every change since.
     is_watching: AtomicBool,
 }
@@ -75,8 +82,8 @@ fn senders(charter: &Charter) -> Vec<EdgeId> {
 }
 
 /// Runs the webhooks that this edge sends, or still has events for. Without any it only sleeps.
-pub(crate) async fn supervise(service: Arc<Service>, data: PathBuf) {
-    let folder_of = |id| data.join("webhooks").join(name_of(id));
+pub(crate) async fn supervise(service: Arc<Service>) {
+    let folder_of = |id| service.webhooks.folder_of(id);
     let (mut charters, mut tasks) =
         (service.charter.clone(), BTreeMap::<u64, JoinHandle<()>>::new());
     loop {
@@ -102,12 +109,24 @@ pub(crate) async fn supervise(service: Arc<Service>, data: PathBuf) {
 }
 
 impl Hooks {
+    pub fn new(data: &Path) -> Self {
+        Self { running: Mutex::default(), folder: data.join("webhooks") }
+    }
+
     pub fn status(&self) -> Vec<WebhookStatus> {
-        lock(&self.0).values().map(|hook| lock(&hook.status).clone()).collect()
+        let status = |hook: &Arc<Hook>| {
+            let copied_from = Some(lock(&hook.copied_from).iter().map(|edge| edge.0).collect());
+            WebhookStatus { copied_from, ..lock(&hook.status).clone() }
+        };
+        lock(&self.running).values().map(status).collect()
     }
 
     fn get(&self, id: u64) -> Option<Arc<Hook>> {
-        lock(&self.0).get(&id).cloned()
+        lock(&self.running).get(&id).cloned()
+    }
+
+    fn folder_of(&self, id: u64) -> PathBuf {
+        self.folder.join(name_of(id))
     }
 }
 
@@ -116,13 +135,24 @@ impl Hook {
         let status =
             WebhookStatus { id: name_of(id), view: webhook.view.clone(), ..Default::default() };
         let (status, relieved_at) = (status.into(), Instant::now().into());
-        let (queue, delivered_at, told, is_watching) = Default::default();
-        Self { id, webhook, queue, status, delivered_at, relieved_at, told, is_watching }
+        let (queue, delivered_at, told, receipts, copied_from, is_watching) = Default::default();
+        Self {
+            id,
+            webhook,
+            queue,
+            status,
+            delivered_at,
+            relieved_at,
+            told,
+            receipts,
+            copied_from,
+            is_watching,
+        }
     }
 
     /// Ends when the webhook is removed, or this edge is no sender and none of its events waits.
     async fn run(self: Arc<Self>, service: Arc<Service>, folder: PathBuf) {
-        lock(&service.webhooks.0).insert(self.id, self.clone());
+        lock(&service.webhooks.running).insert(self.id, self.clone());
         let mut charters = service.charter.clone();
         while !charters.borrow().webhooks.is_removed(self.id) {
             let present = senders(&charters.borrow());
@@ -134,6 +164,7 @@ impl Hook {
             };
             let Err(error) = outcome else { break };
             self.set_blocked(Some(error.to_string()));
+            lock(&self.copied_from).clear();
             // The other senders and the view fill a new queue again.
             if error.is_damage() {
                 self.delete_queue(&folder).await;
@@ -141,7 +172,7 @@ impl Hook {
             sleep(PAUSE).await;
         }
         self.delete_queue(&folder).await;
-        lock(&service.webhooks.0).remove(&self.id);
+        lock(&service.webhooks.running).remove(&self.id);
     }
 
     async fn work(
@@ -150,7 +181,10 @@ impl Hook {
         senders: &[EdgeId],
         folder: &Path,
     ) -> Result<(), QueueError> {
-        self.open_queue(folder).await?;
+        let opening = self.open_queue(folder).await;
+        lock(&self.receipts).clear();
+        lock(&self.copied_from).clear();
+        opening?;
         // An edge alone has no receipt to wait for.
         self.told.store(if senders == [service.seat] { i64::MAX } else { 0 }, Relaxed);
         let rank = senders.iter().position(|&edge| edge == service.seat);

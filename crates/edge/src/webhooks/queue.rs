@@ -15,7 +15,7 @@ use super::event::Event;
 const WAITING_BYTES_MAX: i64 = 32 << 20;
 /// How long a delivered key outlives its row. Another sender's view may be a little ahead or behind.
 const KEY_KEPT_S: i64 = 10 * 60;
-/// An offer ends with the event that takes it to this size.
+/// An offer ends with the event that takes it to this size. Other releases rely on that: see [`is_last`].
 const OFFER_BYTES: usize = 256 << 10;
 
 /// `position` rises with each change that other senders must hear of. `body` is null once the event is
@@ -182,6 +182,12 @@ impl Queue {
         Ok(News { offer, position })
     }
 
+    /// The position of the newest event that waits.
+    pub fn last_waiting(&self) -> Result<Option<i64>> {
+        let sql = "SELECT max(position) FROM events WHERE body IS NOT NULL";
+        Ok(self.database.query_row(sql, [], |row| row.get(0))?)
+    }
+
     /// Takes another sender's news, even into a full queue: that sender has its own bound.
     /// Returns the keys of its waiting events that are delivered already.
     pub fn merge(&mut self, offer: WebhookOffer, now_s: i64) -> Result<Vec<String>> {
@@ -220,6 +226,11 @@ impl Queue {
             .filter(|it| it.key == key)
             .ok_or(QueueError::Damaged)
     }
+}
+
+/// Whether `offer` had room for more, and so has reached the end of its sender's queue.
+pub(super) fn is_last(offer: &WebhookOffer) -> bool {
+    offer.waiting.iter().chain(&offer.delivered).map(String::len).sum::<usize>() < OFFER_BYTES
 }
 
 const LEAVE: &str =

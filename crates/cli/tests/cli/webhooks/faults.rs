@@ -106,6 +106,53 @@ fn a_sender_that_retires_leaves_its_events_on_three_edges() {
     await_taken(&receiver, [(1, 1)]);
 }
 
+/// Each is so large that it takes an offer of its own.
+const LARGE_EVENTS: i64 = 60;
+
+/// Leaves large events in every sender's queue, and nowhere else.
+fn queue_large_events(desk: &Desk, receiver: &Receiver) -> [usize; 3] {
+    let (profile, senders) = (desk.profile(), senders(&desk.profile()));
+    receiver.answer(|_| Some(503));
+    desk.run(&format!("webhook add capped {}", receiver.url));
+    for id in 0..LARGE_EVENTS {
+        let mut operations = capped(id);
+        operations[0]["row"]["name"] = "x".repeat(300_000).into();
+        write(&profile, 0, operations);
+    }
+    await_waiting(&profile, &senders, LARGE_EVENTS.cast_unsigned());
+    write(&profile, 0, (0..LARGE_EVENTS).map(|id| campaign(id, 100)));
+    desk.run("status --wait 60");
+    senders
+}
+
+/// Counted on the disk, since the status may be a second old.
+fn events_on_disk(desk: &Desk, seat: usize) -> i64 {
+    let folder = fs::read_dir(data(desk, seat).join("webhooks")).unwrap().next().unwrap();
+    let queue = rusqlite::Connection::open(folder.unwrap().path().join("queue.sqlite")).unwrap();
+    queue.query_row("SELECT count(body) FROM events", [], |row| row.get(0)).unwrap()
+}
+
+#[test]
+fn replace_and_status_succeed_only_once_a_new_disk_has_every_event() {
+    let (desk, receiver) = (Desk::new(APP), Receiver::start());
+    let cluster = desk.up(3);
+    let [first, second, third] = queue_large_events(&desk, &receiver);
+    for seat in [first, second] {
+        cluster.kill(seat);
+        fs::remove_dir_all(data(&desk, seat)).unwrap();
+        desk.run(&format!("cluster replace {seat}"));
+        assert_eq!(events_on_disk(&desk, seat), LARGE_EVENTS);
+        cluster.up.event("started");
+    }
+    cluster.kill(third);
+    fs::remove_dir_all(data(&desk, third)).unwrap();
+    let _wiped = serve(&desk, third);
+    desk.run("status --wait 60");
+    assert_eq!(events_on_disk(&desk, third), LARGE_EVENTS);
+    receiver.answer(|_| Some(200));
+    await_taken(&receiver, (0..LARGE_EVENTS).map(|id| (id, 1)));
+}
+
 #[test]
 fn a_restored_cluster_has_its_webhooks() {
     let (desk, receiver) = (Desk::new(APP), Receiver::start());
