@@ -6,7 +6,7 @@ use std::{
         mpsc::{self, Sender},
     },
     thread,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::Result;
@@ -25,6 +25,7 @@ pub struct Drainer {
 pub struct Fetched {
     pub seat: u16,
     pub page: Page,
+    pub asked_at: Instant,
     /// It was asked for with generation 0, and so is empty whatever the spool holds.
     pub is_claim: bool,
     /// If that has changed. It is fetched after the page, so its files have all the page's tallies.
@@ -57,7 +58,7 @@ impl Drainer {
             seat,
             url: url.clone(),
             access: access.clone(),
-            request: DrainRequest { destination, receipt: Receipt::default() },
+            request: first_request(destination),
             pause,
             pages: pages.clone(),
             is_wanted: Arc::downgrade(&is_wanted),
@@ -66,6 +67,13 @@ impl Drainer {
         thread::spawn(|| worker.run());
         Self { url, _is_wanted: is_wanted }
     }
+}
+
+/// It names no commit. An edge of an earlier release would store that in place of its own, which has
+/// yet to be checked.
+fn first_request(destination: Destination) -> DrainRequest {
+    let destination = Destination { commits: 0, ..destination };
+    DrainRequest { destination, receipt: Receipt::default() }
 }
 
 impl Fetched {
@@ -92,6 +100,7 @@ impl Worker {
         let mut client = Client::only_at(&profile, 0)?.with_patience(Duration::ZERO);
         let mut charter_digest = None;
         while self.is_wanted.strong_count() > 0 {
+            let asked_at = Instant::now();
             let page = Page::decode(&client.drain(&self.request.encode())?)?;
             let is_news = charter_digest.replace(page.charter_digest) != Some(page.charter_digest);
             let source = is_news.then(|| client.export_source()).transpose()?;
@@ -101,9 +110,12 @@ impl Worker {
             let (receipt, has_more) = (page.receipt.clone(), page.has_more);
             let (seat, is_claim) = (self.seat, self.request.destination.generation == 0);
             let (committed, commit) = mpsc::channel();
-            _ = self.pages.send(Fetched { seat, page, is_claim, source, committed });
+            _ = self.pages.send(Fetched { seat, page, asked_at, is_claim, source, committed });
             let Ok(destination) = commit.recv() else { break };
-            self.request = DrainRequest { destination, receipt };
+            self.request = match is_claim {
+                true => first_request(destination),
+                false => DrainRequest { destination, receipt },
+            };
             if !has_more {
                 // All drainers wake together, so that their pages share a transaction.
                 let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

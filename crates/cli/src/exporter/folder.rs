@@ -3,13 +3,9 @@
 //! A file of CSV would have to be written again in full for each round, and could not change together
 //! with the marks.
 
-use std::{
-    collections::BTreeMap,
-    fmt, fs,
-    path::{Path, PathBuf},
-};
+use std::{collections::BTreeMap, fmt, fs, path::PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use driftwood_client::api::value_to_json;
 use driftwood_flow::{Key, Relation, Type, Value};
 use driftwood_protocol::export::WriterKey;
@@ -19,6 +15,7 @@ use rusqlite::{
 };
 
 use super::{
+    history,
     sink::{Database, Transaction},
     sql,
 };
@@ -39,16 +36,29 @@ pub struct Folder {
 }
 
 impl Folder {
-    pub fn new(path: &Path) -> Self {
-        Self { path: path.into(), connection: None }
+    /// Refuses a new folder whose name may be meant as a database's address, without showing it.
+    pub fn new(name: &str) -> Result<Self> {
+        let path = PathBuf::from(name);
+        ensure!(
+            !may_be_an_address(name) || path.join(FILE).exists(),
+            "--to takes a postgres:// URL, or a folder. If this is a folder, write ./ before it"
+        );
+        Ok(Self { path, connection: None })
     }
 
     fn open(&self) -> Result<Connection> {
         fs::create_dir_all(&self.path)?;
         let connection = Connection::open(self.path.join(FILE))?;
         connection.execute_batch(SETUP)?;
+        connection.execute_batch(history::CREATE_TABLE)?;
         Ok(connection)
     }
+}
+
+/// As are `host=db password=…`, `jdbc:postgresql:ads` and `me@db/ads`, and a variable that is not set.
+fn may_be_an_address(name: &str) -> bool {
+    let start = name.split_once('/').map_or(name, |(start, _)| start);
+    name.trim().is_empty() || name.contains("://") || start.contains(['=', ':', '@'])
 }
 
 impl Database for Folder {
@@ -69,6 +79,15 @@ impl Database for Folder {
 }
 
 impl Transaction for rusqlite::Transaction<'_> {
+    fn run(&mut self, statement: &str) -> Result<()> {
+        Ok(self.execute_batch(statement)?)
+    }
+
+    fn triples(&mut self, query: &str) -> Result<Vec<[i64; 3]>> {
+        let mut select = self.prepare(query)?;
+        select.query_and_then([], |row| Ok([row.get(0)?, row.get(1)?, row.get(2)?]))?.collect()
+    }
+
     fn state(&mut self) -> Result<Option<String>> {
         Ok(self.query_row("SELECT state FROM driftwood_export", [], |row| row.get(0)).optional()?)
     }
@@ -129,6 +148,9 @@ fn to_sqlite(value: &Value) -> Sqlite {
 
 impl fmt::Display for Folder {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.path.join(FILE).display().fmt(out)
+        match may_be_an_address(&self.path.to_string_lossy()) {
+            true => write!(out, "{FILE} in the local folder that --to names"),
+            false => self.path.join(FILE).display().fmt(out),
+        }
     }
 }

@@ -6,6 +6,7 @@
 
 mod drainer;
 mod folder;
+mod history;
 mod once;
 mod postgresql;
 mod sink;
@@ -172,8 +173,8 @@ impl Exporter<'_> {
             return self.claim(fetched);
         }
         let pages = Vec::from_iter(fetched.iter().filter(|it| !it.is_claim).map(|it| &it.page));
-        // An edge may know of later commits, as another exporter's. Only the database can tell.
-        if pages.iter().any(|page| !page.is_empty() || self.destination.check(page).is_err()) {
+        // An edge may name another commit than the last one seen here. Only the database can tell if it has that.
+        if pages.iter().any(|page| !page.is_empty() || page.destination != self.destination) {
             let commit = self.sink.commit(&self.vocabulary, &pages)?;
             self.destination = commit.destination;
             self.exported += commit.updates;

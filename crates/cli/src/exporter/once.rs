@@ -1,4 +1,7 @@
 //! When `--once` is done: each edge has folded all that it held at the start, and that is exported.
+//!
+//! That takes two passes over all edges. What one edge carries for others ends in *their* spools, perhaps
+//! after those were found empty. When the first pass has ended, every such batch is with its keepers.
 
 use std::{
     collections::BTreeMap,
@@ -12,13 +15,15 @@ use super::drainer::Fetched;
 
 pub struct Progress {
     edges: BTreeMap<u16, Stage>,
+    /// When the second pass began.
+    second_pass: Option<Instant>,
     patience: Duration,
     moved_at: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
-    /// It had received so many batches when it first answered in this run.
+    /// It had received so many batches when it first answered in this run and pass.
     Draining {
         run: u64,
         received: u64,
@@ -30,7 +35,7 @@ enum Stage {
 
 impl Progress {
     pub fn new(patience: Duration) -> Self {
-        Self { edges: BTreeMap::new(), patience, moved_at: Instant::now() }
+        Self { edges: BTreeMap::new(), second_pass: None, patience, moved_at: Instant::now() }
     }
 
     /// Takes note of pages that have been committed. Fails if nothing has moved for too long.
@@ -39,7 +44,8 @@ impl Progress {
         committed: &[Fetched],
         seats: impl Iterator<Item = &'a u16>,
     ) -> Result<bool> {
-        for Fetched { seat, page, .. } in committed.iter().filter(|it| !it.is_claim) {
+        let is_of_pass = |it: &&Fetched| !it.is_claim && Some(it.asked_at) > self.second_pass;
+        for Fetched { seat, page, .. } in committed.iter().filter(is_of_pass) {
             let (before, run) = (self.edges.get(seat).copied(), page.receipt.run);
             let received = match before {
                 Some(Stage::Draining { run: same, received }) if same == run => received,
@@ -57,6 +63,10 @@ impl Progress {
         let awaited =
             Vec::from_iter(seats.filter(|it| self.edges.get(it) != Some(&Stage::Trimmed)));
         let is_done = awaited.is_empty();
+        if is_done && self.second_pass.is_none() {
+            *self = Self { second_pass: Some(Instant::now()), ..Self::new(self.patience) };
+            return Ok(false);
+        }
         ensure!(
             is_done || self.moved_at.elapsed() < self.patience,
             "the export may be incomplete, since these edges do not answer, or hold writes that \

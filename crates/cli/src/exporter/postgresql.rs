@@ -10,14 +10,17 @@ use postgres::{Client, IsolationLevel, error::SqlState, types::ToSql};
 use serde_json::Value as Json;
 
 use super::{
+    history,
     sink::{Database, Transaction},
     sql,
 };
 
-/// Edges drop what is committed, so a commit must be on disk whatever the server's default is. Exporters
-/// take turns by the lock, whose number spells "driftwoo". The timeout frees it if its holder is paused.
+/// Edges drop what is committed, so a commit must be on the disks of the server and of its synchronous
+/// standbys, whatever the default is. Exporters take turns by the lock, whose number spells "driftwoo".
+/// The timeout frees it if its holder is paused.
 const BEGINNING: &str = "
-    SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off';
+    SELECT set_config('synchronous_commit', 'on', true)
+        WHERE current_setting('synchronous_commit') <> 'remote_apply';
     SET LOCAL idle_in_transaction_session_timeout = '60s';
     SELECT pg_advisory_xact_lock(7237963439898390383);";
 
@@ -51,6 +54,7 @@ impl Database for Postgresql {
         transaction.batch_execute(BEGINNING)?;
         if is_new {
             transaction.batch_execute(OWN_TABLES)?;
+            transaction.batch_execute(history::CREATE_TABLE)?;
         }
         work(&mut transaction)?;
         transaction.commit()?;
@@ -67,6 +71,15 @@ impl Database for Postgresql {
 }
 
 impl Transaction for postgres::Transaction<'_> {
+    fn run(&mut self, statement: &str) -> Result<()> {
+        Ok(self.batch_execute(statement)?)
+    }
+
+    fn triples(&mut self, query: &str) -> Result<Vec<[i64; 3]>> {
+        let rows = self.query_typed(query, &[])?.into_iter();
+        rows.map(|row| Ok([row.try_get(0)?, row.try_get(1)?, row.try_get(2)?])).collect()
+    }
+
     fn state(&mut self) -> Result<Option<String>> {
         let row = self.query_opt("SELECT state FROM driftwood_export", &[])?;
         Ok(row.map(|row| row.try_get(0)).transpose()?)

@@ -8,10 +8,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use driftwood_flow::{App, Key, Relation, RelationId, Value};
-use driftwood_protocol::export::{Destination, Page, Round, WriterKey};
+use driftwood_protocol::export::{Destination, Page, Round, Series, WriterKey};
 use serde::{Deserialize, Serialize};
 
-use super::{folder::Folder, postgresql::Postgresql};
+use super::{folder::Folder, history, postgresql::Postgresql};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -25,6 +25,9 @@ pub trait Database: fmt::Display {
 }
 
 pub trait Transaction {
+    fn run(&mut self, statement: &str) -> Result<()>;
+    /// The rows of a query for three integers.
+    fn triples(&mut self, query: &str) -> Result<Vec<[i64; 3]>>;
     /// The [`State`], as JSON.
     fn state(&mut self) -> Result<Option<String>>;
     fn set_state(&mut self, state: &str) -> Result<()>;
@@ -77,6 +80,10 @@ pub struct Sink {
     /// For how long a transaction is tried again. `None` for ever.
     patience: Option<Duration>,
     tables: BTreeMap<RelationId, String>,
+    /// The destination after the last round, as edges have been told of it.
+    told: Option<Destination>,
+    /// The numbers of this exporter's commits.
+    series: Option<Series>,
 }
 
 pub struct Commit {
@@ -90,10 +97,9 @@ impl Sink {
         let database: Box<dyn Database> = if driftwood_postgres::Database::is_url(to) {
             Box::new(Postgresql::new(to)?)
         } else {
-            ensure!(!to.contains("://"), "--to takes a postgres:// URL, or a folder");
-            Box::new(Folder::new(to.as_ref()))
+            Box::new(Folder::new(to)?)
         };
-        Ok(Self { database, cluster, patience, tables: BTreeMap::new() })
+        Ok(Self { database, cluster, patience, tables: BTreeMap::new(), told: None, series: None })
     }
 
     pub fn destination(&mut self) -> Result<Destination> {
@@ -119,8 +125,14 @@ impl Sink {
 
     /// Adds what is new in `pages`. If a commit's outcome is unknown, to repeat it adds nothing twice.
     pub fn commit(&mut self, app: &App, pages: &[&Page]) -> Result<Commit> {
-        self.transact(|state, transaction| {
+        let (told, mut untried) = (self.told, self.series.take());
+        let (commit, series) = self.transact(|state, transaction| {
+            // A failed attempt may have been committed, and its number told to edges by another exporter.
+            let mut series = untried.take();
             let round = Round::new(state.destination, pages.iter().copied())?;
+            history::adopt_counted(transaction, state.destination)?;
+            let named = pages.iter().map(|page| page.destination).chain(told);
+            history::check(transaction, state.destination, named)?;
             let marks = transaction.marks(&Vec::from_iter(round.writers().map(|it| &it[..])))?;
             let additions = round.sum(app, &marks)?;
             for (&tally, rows) in &additions.rows {
@@ -130,9 +142,14 @@ impl Sink {
             }
             let marks = additions.marks.iter().map(|(writer, mark)| (&writer[..], &mark[..]));
             transaction.set_marks(&Vec::from_iter(marks))?;
-            state.destination.commits += u64::from(!additions.marks.is_empty());
-            Ok(Commit { destination: state.destination, updates: additions.updates })
-        })
+            if !additions.marks.is_empty() {
+                let numbered = history::record(transaction, state.destination, series)?;
+                state.destination.commits = series.insert(numbered).last;
+            }
+            Ok((Commit { destination: state.destination, updates: additions.updates }, series))
+        })?;
+        (self.told, self.series) = (Some(commit.destination), series);
+        Ok(commit)
     }
 
     fn transact<T>(

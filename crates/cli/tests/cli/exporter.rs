@@ -249,6 +249,55 @@ fn a_destination_that_would_lack_some_writes_is_refused() {
 }
 
 #[test]
+fn a_lost_commit_is_noticed_though_later_commits_from_other_edges_have_followed_it() {
+    let (mut edges, desk, _) = edges(6);
+    let (profile, rng) = (edges.operator_profile(), &mut StdRng::seed_from_u64(5));
+    let spooled = |seat| Client::only_at(&profile, seat).unwrap().status().unwrap().export.updates;
+    let mut bill_at = |seat, due: &mut Bills| {
+        bill(&mut Client::only_at(&profile, seat).unwrap().insisting_on_safe(), due, rng);
+    };
+    desk.run(&once("primary"));
+    desk.shell("cp -r primary replica");
+
+    // Each half keeps a ledger of its own, and hears only of its own commits.
+    let (mut east, mut west) = (Bills::new(), Bills::new());
+    (3..6).for_each(|seat| edges.stop_edge(seat));
+    let exporter = desk.start("export --to primary --profile accountant.toml");
+    bill_at(0, &mut east);
+    eventually(|| bills_in_folder(&desk, "primary") == east && (0..3).all(|it| spooled(it) == 0));
+    drop(exporter);
+    (3..6).for_each(|seat| edges.start_edge(seat));
+    desk.run("status --wait 60 --profile operator.toml");
+
+    (0..3).for_each(|seat| edges.stop_edge(seat));
+    let exporter = desk.start("export --to replica --profile accountant.toml");
+    for _ in 0..2 {
+        bill_at(3, &mut west);
+        eventually(|| bills_in_folder(&desk, "replica") == west);
+    }
+    drop(exporter);
+    (0..3).for_each(|seat| edges.start_edge(seat));
+    for _ in 0..2 {
+        desk.fails(&once("replica"), "has lost commits");
+    }
+    desk.run(&(once("replica") + " --take-over"));
+    desk.run(&once("replica"));
+}
+
+#[test]
+fn a_destination_that_only_counted_its_commits_goes_on() {
+    let (_edges, desk, mut client) = edges(3);
+    let (mut due, rng) = (Bills::new(), &mut StdRng::seed_from_u64(6));
+    for _ in 0..3 {
+        bill(&mut client, &mut due, rng);
+        desk.run(&once("out"));
+        assert_eq!(bills_in_folder(&desk, "out"), due);
+        let sqlite = rusqlite::Connection::open(desk.path("out/export.sqlite")).unwrap();
+        sqlite.execute_batch("DROP TABLE driftwood_export_commits").unwrap();
+    }
+}
+
+#[test]
 fn only_those_who_may_export_do_and_nobody_reads_what_is_only_exported() {
     let desk = Desk::new(APP);
     let _cluster = desk.up(1);
@@ -264,5 +313,12 @@ fn only_those_who_may_export_do_and_nobody_reads_what_is_only_exported() {
     desk.fails("read billing", "export = 'only'");
     desk.fails("export billing", "export = 'only'");
     desk.fails("export spend --to out", "cannot be used with");
-    desk.fails("export --to mysql://somewhere", "postgres:// URL, or a folder");
+    for to in
+        ["mysql://me:hunter2@db", "password=hunter2", "postgres:/me:hunter2@db", "me:hunter2@db/x"]
+    {
+        let refusal = desk.feed(&format!("export --once --to {to}"), "").unwrap_err();
+        assert_says(&refusal, "postgres:// URL, or a folder");
+        assert!(!refusal.contains("hunter2"), "{refusal}");
+    }
+    desk.run("export --once --to ./day=1");
 }

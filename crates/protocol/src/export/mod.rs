@@ -12,7 +12,9 @@
 mod entry;
 mod page;
 mod round;
+mod series;
 
 pub(crate) use entry::{Entry, Offset, Part};
 pub use page::{Backlog, Destination, DrainRequest, ExportStatus, Page, Receipt};
 pub use round::{Additions, ExportError, Round, WriterKey};
+pub use series::Series;

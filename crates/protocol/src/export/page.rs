@@ -20,7 +20,8 @@ pub struct Destination {
     pub id: u64,
     /// A greater one takes an edge over from another destination.
     pub generation: u64,
-    /// How many rounds it has committed. An edge that knows of more shows that the database has gone back.
+    /// The [number](super::Series) of its latest commit, or 0. An edge stores that of a commit which has
+    /// all that the edge has dropped, so a database that lacks that commit has gone back.
     pub commits: u64,
 }
 
@@ -31,7 +32,8 @@ impl Destination {
                 && self.commits > other.commits
     }
 
-    /// Checks that the edge which sent `page` has dropped nothing that this destination lacks.
+    /// Checks that the edge which sent `page` serves this destination, and knows of no later commit.
+    /// Only the destination's [series](super::Series) tell whether it still has an earlier one.
     pub fn check(self, page: &Page) -> Result<(), ExportError> {
         if page.destination.id != self.id {
             Err(ExportError::OtherDestination)

@@ -1,6 +1,9 @@
 //! The export: fixed seeds of each kind, and the histories that random search seldom finds.
 
-use driftwood_protocol::Goal;
+use driftwood_protocol::{
+    Goal,
+    export::{Destination, DrainRequest, Receipt},
+};
 
 use super::{changes::finish, *};
 use crate::disk::Disk;
@@ -143,6 +146,34 @@ fn a_receipt_drops_nothing_from_a_disk_that_did_not_give_it() -> Result<()> {
     world.fetch_export(0, A);
     world.run_for(1000)?;
     assert_eq!(world.spooled(A), 2);
+    Ok(())
+}
+
+#[test]
+fn an_edge_names_a_commit_that_has_all_that_it_has_dropped() -> Result<()> {
+    let mut world = exporting(1, Tuning::default())?;
+    let drain = |world: &mut World, commits, receipt: &Receipt| {
+        let destination = Destination { id: 7, generation: 1, commits };
+        match world
+            .ask(A, Request::Drain(DrainRequest { destination, receipt: receipt.clone() }))?
+        {
+            Ok(Response::Drained(page)) => Ok(page),
+            other => Err(anyhow::anyhow!("{other:?}")),
+        }
+    };
+    let none = &Receipt::default();
+    let mut pages = vec![drain(&mut world, 0, none)?];
+    for _ in 0..2 {
+        world.add_at(A)?;
+        world.run_for(100)?;
+        pages.push(drain(&mut world, 0, none)?);
+    }
+    let emptied = drain(&mut world, 5, &pages[2].receipt)?;
+    // Commit 5 may be lost, and none of these askers has checked it.
+    for receipt in [none, &pages[0].receipt, &pages[1].receipt] {
+        assert_eq!(drain(&mut world, 9, receipt)?.destination.commits, 5);
+    }
+    assert_eq!(drain(&mut world, 9, &emptied.receipt)?.destination.commits, 9);
     Ok(())
 }
 

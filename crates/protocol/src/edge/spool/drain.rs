@@ -1,6 +1,6 @@
 //! An edge's side of the export: it hands out the start of its logs, and drops what has been committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::log::Log;
 use crate::{
@@ -19,15 +19,21 @@ pub(super) fn destination(disk: &mut dyn Storage) -> Option<Destination> {
 /// Takes `asker` for that destination, unless another has as good a claim. Returns the one that stands.
 pub(super) fn claim(asker: Destination, disk: &mut dyn Storage) -> Destination {
     destination(disk).filter(|&known| !asker.supersedes(known)).unwrap_or_else(|| {
-        disk.put(&Space::Destination.key(&[]), &stored::encode(&asker));
+        store(asker, disk);
         asker
     })
+}
+
+fn store(destination: Destination, disk: &mut dyn Storage) {
+    disk.put(&Space::Destination.key(&[]), &stored::encode(&destination));
 }
 
 /// What waits in each log that is not empty, as of the last round.
 #[derive(Default)]
 pub(in crate::edge) struct Waits {
     logs: BTreeMap<LedgerId, Wait>,
+    /// The logs that have been trimmed in this run. Each later receipt names them, even if they are empty.
+    trimmed: BTreeSet<LedgerId>,
     /// The era in which it last looked for logs of ledgers that it no longer keeps.
     searched_in: Option<u64>,
     /// The time of day, if the shell has told it.
@@ -89,9 +95,10 @@ impl Edge {
         disk: &mut dyn Storage,
     ) -> Page {
         let mut page = Page {
-            destination: claim(request.destination, disk),
+            // Only with a receipt has the asker checked the commit that this edge names.
+            destination: claim(Destination { commits: 0, ..request.destination }, disk),
             entries: Vec::new(),
-            receipt: Receipt { run: self.links.run(), offsets: BTreeMap::new() },
+            receipt: Receipt::default(),
             has_more: false,
             backlog: self.state.ledgers.backlog(),
             charter_digest: self.state.amendments.digest,
@@ -101,10 +108,11 @@ impl Edge {
         }
         // After a start the disk may be an older one, which gives the same offsets to other entries.
         if request.receipt.run == self.links.run() {
-            for (&ledger, &offset) in &request.receipt.offsets {
-                Log::open(ledger, disk).trim(offset, disk);
-            }
+            page.destination = self.take_receipt(request, page.destination, disk);
         }
+        let start = |&ledger: &LedgerId| (ledger, Log::open(ledger, disk).start());
+        let offsets = self.spool_waits.trimmed.iter().map(start).collect();
+        page.receipt = Receipt { run: self.links.run(), offsets };
         self.measure_spool(now, disk);
         let ledgers = self.spool_waits.logs.keys();
         let share_bytes = (2 * self.tuning.page_bytes).div_ceil(ledgers.len().max(1)) as u64;
@@ -122,6 +130,34 @@ impl Edge {
             page.receipt.offsets.insert(ledger, offset);
         }
         page
+    }
+
+    /// Drops what the receipt covers, and returns the destination as it is then stored.
+    ///
+    /// The stored commit must have all that was ever dropped. So a receipt is void if another exporter's
+    /// has passed it: that one's commit may be lost, and this one would hide the loss.
+    fn take_receipt(
+        &mut self,
+        DrainRequest { destination, receipt }: &DrainRequest,
+        known: Destination,
+        disk: &mut dyn Storage,
+    ) -> Destination {
+        let is_passed = self.spool_waits.trimmed.iter().any(|&ledger| {
+            let offset = receipt.offsets.get(&ledger).copied().unwrap_or_default();
+            !offset.covers(Log::open(ledger, disk).start())
+        });
+        if is_passed || destination.generation < known.generation {
+            return known;
+        }
+        for (&ledger, &offset) in &receipt.offsets {
+            if Log::open(ledger, disk).trim(offset, disk) {
+                self.spool_waits.trimmed.insert(ledger);
+            }
+        }
+        if *destination != known {
+            store(*destination, disk);
+        }
+        *destination
     }
 
     /// Call it once a round.

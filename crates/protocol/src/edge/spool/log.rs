@@ -69,15 +69,18 @@ impl Log {
         require(sound.map(Bytes::from), "spool", disk)
     }
 
-    /// Drops all before `offset`, unless that is no place in the log.
-    pub fn trim(&mut self, offset: Offset, disk: &mut dyn Storage) {
-        if offset.covers(self.start()) && self.end().covers(offset) {
+    /// Drops all before `offset`, unless that is no place in the log. Says whether any was dropped.
+    pub fn trim(&mut self, offset: Offset, disk: &mut dyn Storage) -> bool {
+        let drops =
+            offset != self.start() && offset.covers(self.start()) && self.end().covers(offset);
+        if drops {
             for number in self.start().entries..offset.entries {
                 disk.delete(&self.key(ENTRIES, &number.to_be_bytes()));
             }
             self.header.start = offset;
             self.save(disk);
         }
+        drops
     }
 
     /// The last marker that was set, unless the log has been drained that far.
