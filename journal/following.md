@@ -31,7 +31,7 @@ A test of just that left the follower waiting for good. Now `commit` takes a tok
 ## Libraries
 
 `rust-postgres` has no replication mode. Polling `pg_logical_slot_get_binary_changes` with it would decode again from the slot's restart point at each call. So `pgwire-replication` carries the stream, and only `pgoutput`'s row messages are decoded here.
-It brings its own TLS code, which trusts Mozilla's roots and not the system's when no `sslrootcert` is given.
+It brings its own TLS code, which trusts Mozilla's roots and not the system's when no `sslrootcert` is given. It was [later replaced](bugs/follower-became-the-synchronous-standby.md).
 
 ## Checks
 

@@ -2,18 +2,18 @@
 //!
 //! The stream may tell of a commit that a snapshot does not show, even one taken afterwards:
 //! PostgreSQL logs a commit before it shows it. Such keys wait for a snapshot that does.
+//!
+//! For the same reason, a commit may be too early for the stream, and too late for the first snapshot.
+//! Its keys are unknown, so every table is compared whole in the first snapshot that shows it.
 
 use std::{
     collections::{HashMap, HashSet},
     mem,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
-use anyhow::{Context, Result};
-use pgwire_replication::ReplicationEvent;
-
 use crate::{
-    pgoutput::{self, Message, Tuple},
+    pgoutput::{Message, Tuple},
     table::Table,
 };
 
@@ -21,8 +21,6 @@ use crate::{
 const KEYS_BYTES_MAX: usize = 4 << 20;
 /// About what a column of a key takes in memory, beside its text.
 const OVERHEAD_BYTES: usize = 96;
-/// From 1970 to 2000, where PostgreSQL's time begins.
-const POSTGRES_EPOCH: Duration = Duration::from_secs(946_684_800);
 
 /// A key's columns as PostgreSQL writes them, in the cluster's order.
 pub type TextKey = Vec<String>;
@@ -34,7 +32,7 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    fn shows(&self, committed: u32) -> bool {
+    pub fn shows(&self, committed: u32) -> bool {
         // Ids wrap around, and those in use are within 2^31 of each other.
         committed.wrapping_sub(self.first_unseen).cast_signed() < 0
             && !self.in_progress.contains(&committed)
@@ -95,12 +93,19 @@ pub struct Changes {
     shown: Changed,
     /// Transactions that `snapshot` does not show, by their ids.
     unshown: HashMap<u32, Changed>,
+    /// Transactions that no snapshot has shown, and that may have committed before the stream's start.
+    unstreamed: HashSet<u32>,
 }
 
 impl Changes {
     pub fn new<'a>(tables: impl Iterator<Item = &'a Table>) -> Self {
         let names = |table: &Table| table.key().iter().map(|it| it.name.clone()).collect();
         Self { key_names: tables.map(|it| (it.source.oid, names(it))).collect(), ..Self::default() }
+    }
+
+    /// Names the transactions that may have committed before the stream's start, and do not show yet.
+    pub fn await_unstreamed(&mut self, ids: HashSet<u32>) {
+        self.unstreamed = ids;
     }
 
     /// Whether a new snapshot may show more changes.
@@ -116,33 +121,26 @@ impl Changes {
 
     /// All that has been received, that the snapshot shows, and that was not taken before.
     pub fn take_shown(&mut self) -> Changed {
+        let shows = |&id: &u32| self.snapshot.as_ref().is_some_and(|it| it.shows(id));
+        if self.unstreamed.extract_if(shows).count() > 0 {
+            self.key_names.keys().for_each(|&table| self.shown.add(table, None));
+        }
         mem::take(&mut self.shown)
     }
 
-    pub fn receive(&mut self, event: &ReplicationEvent) -> Result<()> {
-        match event {
-            ReplicationEvent::Begin { xid, commit_time_micros, .. } => {
-                let time =
-                    POSTGRES_EPOCH + Duration::from_micros((*commit_time_micros).try_into()?);
-                (self.open_id, self.open.since) = (*xid, Some(SystemTime::UNIX_EPOCH + time));
+    pub fn receive(&mut self, message: Message) {
+        match message {
+            Message::Begin { id, committed_at } => {
+                (self.open_id, self.open.since) = (id, Some(committed_at));
+                self.unstreamed.remove(&id);
             }
-            ReplicationEvent::XLogData { data, .. } => {
-                self.note(pgoutput::decode(data).context("cannot read a message of pgoutput")?);
-            }
-            ReplicationEvent::Commit { .. } if !self.open.tables.is_empty() => {
+            Message::Commit if !self.open.tables.is_empty() => {
                 let changed = mem::take(&mut self.open);
                 match self.snapshot.as_ref().is_some_and(|it| it.shows(self.open_id)) {
                     true => self.shown.merge(changed),
                     false => _ = self.unshown.insert(self.open_id, changed),
                 }
             }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn note(&mut self, message: Message) {
-        match message {
             Message::Relation { table, columns } => {
                 if let Some(names) = self.key_names.get(&table) {
                     let place = |name: &String| columns.iter().position(|it| it == name);
@@ -157,7 +155,7 @@ impl Changes {
                 }
             }
             Message::Truncate(tables) => tables.into_iter().for_each(|it| self.open.add(it, None)),
-            Message::Other => {}
+            Message::Commit | Message::Emitted { .. } | Message::Other => {}
         }
     }
 }
@@ -180,24 +178,30 @@ mod tests {
 
     #[test]
     fn a_commit_that_is_streamed_before_it_shows_waits_for_a_snapshot_that_shows_it() {
-        let (mut changes, lsn) = (Changes::default(), pgwire_replication::Lsn::from_u64(1));
-        let data = b"T\0\0\0\x01\0\0\0\0\x07"[..].into();
-        for event in [
-            ReplicationEvent::Begin { final_lsn: lsn, xid: 3, commit_time_micros: 0 },
-            ReplicationEvent::XLogData {
-                wal_start: lsn,
-                wal_end: lsn,
-                server_time_micros: 0,
-                data,
-            },
-            ReplicationEvent::Commit { lsn, end_lsn: lsn, commit_time_micros: 0 },
-        ] {
-            changes.receive(&event).unwrap();
-        }
+        let mut changes = Changes::default();
+        changes.receive(Message::Begin { id: 3, committed_at: SystemTime::UNIX_EPOCH });
+        changes.receive(Message::Truncate(vec![7]));
+        changes.receive(Message::Commit);
         changes.advance_to(Snapshot { first_unseen: 5, in_progress: [3].into() });
         assert!(changes.take_shown().tables.is_empty() && changes.are_waiting());
         changes.advance_to(Snapshot { first_unseen: 5, in_progress: [].into() });
         assert!(changes.take_shown().tables.contains_key(&7) && !changes.are_waiting());
+    }
+
+    #[test]
+    fn a_commit_from_before_the_stream_has_every_table_compared_once_it_shows() {
+        let mut changes = Changes { key_names: [(7, Vec::new())].into(), ..Changes::default() };
+        changes.await_unstreamed([3].into());
+        for (in_progress, is_compared) in [(vec![3], false), (vec![], true), (vec![], false)] {
+            changes.advance_to(Snapshot {
+                first_unseen: 5,
+                in_progress: HashSet::from_iter(in_progress),
+            });
+            assert_eq!(
+                matches!(changes.take_shown().tables.get(&7), Some(Scope::Whole)),
+                is_compared
+            );
+        }
     }
 
     #[test]

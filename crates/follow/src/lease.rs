@@ -83,7 +83,9 @@ impl Lease {
     /// Puts a new marker in the stream, after every transaction that has committed, and gives it.
     pub fn emit_marker(&mut self) -> Result<String> {
         let suffix = format!(" {:016x}", rand::random::<u64>());
-        let statement = "SELECT pg_logical_emit_message(true, $2, $1::text || $3::text)";
+        // Text would come back in the database's own encoding.
+        let statement =
+            "SELECT pg_logical_emit_message(true, $2, convert_to($1::text || $3::text, 'UTF8'))";
         self.run(statement, &[&MARKER_PREFIX, &suffix])?;
         Ok(self.name.clone() + &suffix)
     }

@@ -10,6 +10,7 @@
 
 mod catalog;
 mod changes;
+mod feedback;
 mod lease;
 mod mirror;
 pub mod pgoutput;
@@ -22,7 +23,7 @@ use std::{convert::Infallible, thread, time::Duration};
 
 use anyhow::Result;
 use driftwood_client::Client;
-use driftwood_postgres::Database;
+use driftwood_postgres::{Database, ReplicationError};
 use serde::Serialize;
 
 use crate::{lease::Lease, session::Session, writer::Writer};
@@ -129,7 +130,7 @@ fn is_transient(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| {
         cause.is::<Interruption>()
             || cause.downcast_ref().is_some_and(driftwood_postgres::is_transient)
-            || cause.downcast_ref().is_some_and(stream::is_transient)
+            || cause.downcast_ref().is_some_and(ReplicationError::is_transient)
             || cause.downcast_ref().is_some_and(writer::is_transient)
     })
 }

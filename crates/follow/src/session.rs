@@ -3,13 +3,13 @@
 //! Each *round* takes the cluster from one snapshot of PostgreSQL to a later one.
 
 use std::{
+    collections::HashSet,
     convert::Infallible,
     mem, thread,
     time::{Duration, Instant, SystemTime},
 };
 
-use anyhow::{Result, bail, ensure};
-use pgwire_replication::{Lsn, ReplicationEvent};
+use anyhow::{Context, Result, bail, ensure};
 use postgres::{Client, error::SqlState};
 
 use crate::{
@@ -17,7 +17,8 @@ use crate::{
     catalog::{Catalog, check_server},
     changes::{Changed, Changes, Scope, Snapshot},
     mirror::Mirror,
-    stream::Stream,
+    pgoutput::{self, Message},
+    stream::{Received, Stream},
     table::{TEXT_FORMS, Table},
     writer::Writer,
 };
@@ -86,15 +87,17 @@ impl<'a> Session<'a> {
             began = Instant::now();
             self.round(false)?;
         }
+        let unstreamed = self.find_unstreamed()?;
+        self.changes.await_unstreamed(unstreamed);
         self.round(true)?;
         tell(Event::Following(mem::take(&mut self.writer.progress)));
         let mut reported_at = Instant::now();
         loop {
             while !self.changes.are_waiting()
                 && let Some(wait) = ROUND_GAP_MAX.checked_sub(began.elapsed())
-                && let Some(event) = self.stream.next(wait)?
+                && let Some(received) = self.stream.next(wait)?
             {
-                self.changes.receive(&event)?;
+                self.changes.receive(decode(&received)?);
             }
             thread::sleep(ROUND_GAP_MIN.saturating_sub(began.elapsed()));
             began = Instant::now();
@@ -163,25 +166,44 @@ impl<'a> Session<'a> {
             self.writer.lease.renew()?;
             thread::sleep(ROUND_GAP_MIN);
         }
+        let (time, snapshot) = self.read_snapshot()?;
+        self.changes.advance_to(snapshot);
+        Ok(time)
+    }
+
+    fn read_snapshot(&mut self) -> Result<(SystemTime, Snapshot)> {
         let query = "SELECT now(), pg_snapshot_xmax(it)::text::bigint,
             ARRAY(SELECT pg_snapshot_xip(it)::text::bigint) FROM pg_current_snapshot() it";
         let row = self.reader.query_typed_one(query, &[])?;
         let in_progress = row.get::<_, Vec<i64>>(2).into_iter().map(|id| id as u32).collect();
-        self.changes
-            .advance_to(Snapshot { first_unseen: row.get::<_, i64>(1) as u32, in_progress });
-        Ok(row.get(0))
+        Ok((row.get(0), Snapshot { first_unseen: row.get::<_, i64>(1) as u32, in_progress }))
+    }
+
+    /// The transactions that may have logged their commit before the stream's start, and do not show.
+    fn find_unstreamed(&mut self) -> Result<HashSet<u32>> {
+        // A snapshot lists only the open transactions that are older than some that has ended.
+        self.writer.lease.emit_marker()?;
+        let (mut open, began) = (self.read_snapshot()?.1.in_progress, Instant::now());
+        // Each that is left may cost a comparison of every row, and most end in a moment.
+        while !open.is_empty() && began.elapsed() < ROUND_GAP_MAX {
+            thread::sleep(ROUND_GAP_MIN);
+            let (_, snapshot) = self.read_snapshot()?;
+            open.retain(|&id| !snapshot.shows(id));
+            self.writer.lease.renew()?;
+        }
+        Ok(open)
     }
 
     /// Receives every transaction that has committed, and so all that the snapshot shows.
-    fn read_stream_to_now(&mut self) -> Result<Lsn> {
+    fn read_stream_to_now(&mut self) -> Result<u64> {
         let (marker, mut heard_at) = (self.writer.lease.emit_marker()?, Instant::now());
         loop {
-            match self.stream.next(ROUND_GAP_MIN)? {
-                Some(ReplicationEvent::Message { content, lsn, .. }) if content == marker => {
-                    return Ok(lsn);
+            match self.stream.next(ROUND_GAP_MIN)?.as_ref().map(decode).transpose()? {
+                Some(Message::Emitted { position, content }) if content == marker.as_bytes() => {
+                    return Ok(position);
                 }
-                Some(event) => {
-                    self.changes.receive(&event)?;
+                Some(message) => {
+                    self.changes.receive(message);
                     heard_at = Instant::now();
                 }
                 None => {
@@ -190,5 +212,14 @@ impl<'a> Session<'a> {
             }
             self.writer.lease.renew()?;
         }
+    }
+}
+
+fn decode(received: &Received) -> Result<Message<'_>> {
+    match received {
+        Received::Output(bytes) => {
+            pgoutput::decode(bytes).context("cannot read a message of pgoutput")
+        }
+        Received::Keepalive => Ok(Message::Other),
     }
 }

@@ -2,43 +2,53 @@
 //!
 //! Invariant: no error, and nothing that is displayed, holds a password.
 
+mod replication;
 mod tls;
+mod url;
+mod verifier;
 
-use std::{env, fmt, time::Duration};
+use std::{env, error::Error, fmt, io, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use percent_encoding::percent_decode_str;
 use postgres::{Client, Config, config::Host};
-pub use tls::{SslMode, Tls};
+pub use replication::{Incoming, Outgoing, Replication, ReplicationError};
+use rustls::ClientConfig;
+use tls::{SslMode, Tls};
 use tokio_postgres_rustls::MakeRustlsConnect;
+use url::{Environment, FORM, Url};
 
 const DEFAULT_PORT: u16 = 5432;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A server that has vanished without closing its connections is noticed after about this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
-const FORM: &str = "write the database's URL as postgres://USER:PASSWORD@HOST:PORT/DATABASE, \
-    and percent-encode any of @ / ? % in the password";
+const KEEPALIVE_GAP: Duration = Duration::from_secs(10);
 
 /// A database, and how to log in to it. It displays as its URL without the password or options.
 #[derive(Clone)]
 pub struct Database {
     config: Config,
-    tls: Tls,
-    connector: MakeRustlsConnect,
+    tls: Arc<ClientConfig>,
 }
 
 impl Database {
-    /// Reads a URL as `psql` takes it. Without a password in it, `PGPASSWORD` is used.
+    /// Reads a URL as `psql` takes it. `PGPASSWORD` and the variables about TLS fill its gaps.
     ///
     /// This is not `FromStr`, since clap would print a URL that does not parse, password and all.
     pub fn from_url(url: &str) -> Result<Self> {
-        // With a second @, the end of a password would be taken for the host, and displayed.
-        ensure!(Self::is_url(url) && url.matches('@').count() <= 1, FORM);
-        let (url, tls) = take_tls_options(url)?;
-        let mut config: Config = url.parse().context(FORM)?;
+        Self::in_environment(url, &|name| Some(env::var_os(name)?.to_string_lossy().into()))
+    }
+
+    /// The same, with these variables in place of the process's own.
+    pub fn in_environment(url: &str, environment: Environment) -> Result<Self> {
+        ensure!(Self::is_url(url), FORM);
+        let mut url = Url::parse(url, environment)?;
+        let home = environment("HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+        let defaults = home.or_else(env::home_dir).map(|home| home.join(".postgresql"));
+        let mut tls = Tls::take_from(&mut url, defaults.as_deref())?;
+        let mut config = url.into_config()?;
         ensure!(config.get_hosts().len() == 1, "the database's URL must name one host: {FORM}");
         ensure!(config.get_user().is_some(), "the database's URL names no user: {FORM}");
-        if let (None, Ok(password)) = (config.get_password(), env::var("PGPASSWORD")) {
+        if let (None, Some(password)) = (config.get_password(), environment("PGPASSWORD")) {
             config.password(password);
         }
         if config.get_application_name().is_none() {
@@ -49,10 +59,14 @@ impl Database {
         }
         if config.get_tcp_user_timeout().is_none() {
             config.tcp_user_timeout(SILENCE_TIMEOUT);
-            config.keepalives_idle(SILENCE_TIMEOUT / 3).keepalives_interval(SILENCE_TIMEOUT / 3);
+            config.keepalives_idle(KEEPALIVE_GAP).keepalives_interval(KEEPALIVE_GAP);
+        }
+        // PostgreSQL has no TLS on a Unix socket, and libpq asks for none there.
+        if !matches!(config.get_hosts(), [Host::Tcp(_)]) && config.get_hostaddrs().is_empty() {
+            tls.mode = SslMode::Disable;
         }
         config.ssl_mode(tls.mode.negotiation());
-        Ok(Self { config, connector: tls.connector()?, tls })
+        Ok(Self { config, tls: tls.client_config()?.into() })
     }
 
     /// Whether `text` is meant as a database's URL, and not as a path.
@@ -62,12 +76,12 @@ impl Database {
 
     /// Opens a blocking connection.
     pub fn connect(&self) -> Result<Client> {
-        let client = self.config.connect(self.connector.clone());
+        let client = self.config.connect(MakeRustlsConnect::new(ClientConfig::clone(&self.tls)));
         client.with_context(|| format!("cannot connect to {self}"))
     }
 
     /// A host's name or address, or the folder of a Unix socket.
-    pub fn host(&self) -> String {
+    fn host(&self) -> String {
         match &self.config.get_hosts()[0] {
             Host::Tcp(name) => name.clone(),
             #[cfg(unix)]
@@ -75,19 +89,8 @@ impl Database {
         }
     }
 
-    /// The server's port.
-    pub fn port(&self) -> u16 {
+    fn port(&self) -> u16 {
         self.config.get_ports().first().copied().unwrap_or(DEFAULT_PORT)
-    }
-
-    /// The login, for a connection that another library opens.
-    pub fn config(&self) -> &Config {
-        &self.config
-    }
-
-    /// What the URL asks of TLS.
-    pub fn tls(&self) -> &Tls {
-        &self.tls
     }
 }
 
@@ -102,38 +105,20 @@ impl fmt::Display for Database {
 /// Whether trying again on a new connection may help: the server is away, restarting or busy.
 /// A wrong password, a bad certificate or a missing table is not transient.
 pub fn is_transient(error: &postgres::Error) -> bool {
-    use std::{error::Error, io};
     match (error.code(), error.source().and_then(|cause| cause.downcast_ref::<io::Error>())) {
         (Some(state), _) => is_transient_state(state.code()),
-        // TLS reports a bad certificate as invalid data.
-        (None, Some(cause)) => cause.kind() != io::ErrorKind::InvalidData,
+        (None, Some(cause)) => is_transient_io(cause),
         (None, None) => error.is_closed(),
     }
 }
 
-/// The same for an SQLSTATE. It tells of a lost connection, a transaction that idled too long or was
-/// rolled back, a lack of resources, or an operator's intervention.
-pub fn is_transient_state(state: &str) -> bool {
-    ["08", "25P03", "40", "53", "57"].iter().any(|class| state.starts_with(class))
+/// TLS reports a bad certificate as invalid data.
+fn is_transient_io(error: &io::Error) -> bool {
+    error.kind() != io::ErrorKind::InvalidData
 }
 
-/// Splits off the options about TLS, of which the library knows only some.
-fn take_tls_options(url: &str) -> Result<(String, Tls)> {
-    let (login, place) = url.split_at(url.find('@').unwrap_or(0));
-    let (place, options) = place.split_once('?').unwrap_or((place, ""));
-    let (mut tls, mut others) = (Tls::default(), Vec::new());
-    for option in options.split('&') {
-        match option.split_once('=') {
-            Some(("sslmode", mode)) => tls.mode = mode.parse()?,
-            Some(("sslrootcert", path)) => {
-                tls.roots = Some(percent_decode_str(path).decode_utf8()?.as_ref().into());
-            }
-            _ => others.push(option),
-        }
-    }
-    // As in libpq, naming a CA asks for it to be checked.
-    if tls.mode == SslMode::Require && tls.roots.is_some() {
-        tls.mode = SslMode::VerifyCa;
-    }
-    Ok((format!("{login}{place}?{}", others.join("&")), tls))
+/// The same for an SQLSTATE. It tells of a lost connection, a transaction that idled too long or was
+/// rolled back, a lack of resources, or an operator's intervention.
+fn is_transient_state(state: &str) -> bool {
+    ["08", "25P03", "40", "53", "57"].iter().any(|class| state.starts_with(class))
 }

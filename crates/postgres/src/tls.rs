@@ -1,36 +1,40 @@
-//! `sslmode` and `sslrootcert`, with the meanings that libpq gives them.
+//! The options about TLS, with the meanings and the default files that libpq gives them.
 
-use std::{path::PathBuf, str::FromStr, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    str::FromStr,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustls::{
-    ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme,
-    client::{
-        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
-        verify_server_cert_signed_by_trust_anchor, verify_server_name,
-    },
-    crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature},
-    pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
-    server::ParsedCertificate,
+    ClientConfig, RootCertStore, SupportedProtocolVersion,
+    client::WebPkiServerVerifier,
+    crypto::CryptoProvider,
+    pki_types::{CertificateDer, pem::PemObject},
+    version::{TLS12, TLS13},
 };
-use tokio_postgres_rustls::MakeRustlsConnect;
 
-/// What a URL asks of TLS.
-#[derive(Clone, Debug, Default)]
+use crate::{url::Url, verifier::Verifier};
+
+/// The value of `sslrootcert` that names the system's authorities, and no file.
+const SYSTEM: &str = "system";
+const VERSION_NAMES: [&str; 4] = ["TLSv1", "TLSv1.1", "TLSv1.2", "TLSv1.3"];
+
+/// What is asked of TLS.
 pub struct Tls {
-    /// `sslmode`.
     pub mode: SslMode,
-    /// `sslrootcert`: a PEM file of the authorities to trust, in place of the system's.
-    pub roots: Option<PathBuf>,
+    roots: Option<PathBuf>,
+    revocations: Option<PathBuf>,
+    versions: Vec<&'static SupportedProtocolVersion>,
 }
 
 /// Each mode asks for all that the one before it does.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SslMode {
     /// No TLS.
     Disable,
     /// TLS if the server offers it.
-    #[default]
     Prefer,
     /// TLS, with any certificate.
     Require,
@@ -56,7 +60,7 @@ impl FromStr for SslMode {
 }
 
 impl SslMode {
-    pub(crate) fn negotiation(self) -> postgres::config::SslMode {
+    pub fn negotiation(self) -> postgres::config::SslMode {
         match self {
             Self::Disable => postgres::config::SslMode::Disable,
             Self::Prefer => postgres::config::SslMode::Prefer,
@@ -66,85 +70,77 @@ impl SslMode {
 }
 
 impl Tls {
-    pub(crate) fn connector(&self) -> Result<MakeRustlsConnect> {
+    /// Takes its options out of `url`. `defaults` is the user's folder `.postgresql`.
+    pub fn take_from(url: &mut Url, defaults: Option<&Path>) -> Result<Self> {
+        let mut file = |option, default| {
+            let named = url.take(option).filter(|path| !path.is_empty()).map(PathBuf::from);
+            named.or_else(|| Some(defaults?.join(default)).filter(|path| path.exists()))
+        };
+        let (roots, revocations) = (file("sslrootcert", "root.crt"), file("sslcrl", "root.crl"));
+        let is_system = roots.as_deref() == Some(SYSTEM.as_ref());
+        let default = if is_system { SslMode::VerifyFull } else { SslMode::Prefer };
+        let mode = url.take("sslmode").map_or(Ok(default), |name| name.parse())?;
+        ensure!(!is_system || mode == default, "sslrootcert=system needs sslmode=verify-full");
+        let roots = roots.filter(|_| !is_system);
+        Ok(Self { mode, roots, revocations, versions: take_versions(url)? })
+    }
+
+    pub fn client_config(&self) -> Result<ClientConfig> {
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is portable")]
-        let provider = rustls::crypto::ring::default_provider();
-        let algorithms = provider.signature_verification_algorithms;
-        let verifier = Verifier { mode: self.mode, roots: self.trusted()?, algorithms };
-        let config = ClientConfig::builder_with_provider(Arc::new(provider))
-            .with_safe_default_protocol_versions()?
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let verifier = self.verifier(&provider)?;
+        Ok(ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&self.versions)?
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(verifier))
-            .with_no_client_auth();
-        Ok(MakeRustlsConnect::new(config))
+            .with_no_client_auth())
     }
 
-    fn trusted(&self) -> Result<RootCertStore> {
+    fn verifier(&self, provider: &Arc<CryptoProvider>) -> Result<Verifier> {
+        let algorithms = provider.signature_verification_algorithms;
+        let checks_name = self.mode == SslMode::VerifyFull;
+        // As in libpq, the chain is checked in every mode once there is a file of roots.
+        let roots: Vec<CertificateDer> = match (&self.roots, self.mode) {
+            (_, SslMode::Disable) | (None, SslMode::Prefer | SslMode::Require) => {
+                return Ok(Verifier { chain: None, roots: Vec::new(), checks_name, algorithms });
+            }
+            (Some(path), _) => read_pem("sslrootcert", path)?,
+            (None, SslMode::VerifyFull) => rustls_native_certs::load_native_certs().certs,
+            (None, SslMode::VerifyCa) => bail!(
+                "sslmode=verify-ca needs sslrootcert, since the system's authorities vouch for \
+                 anybody under some name; give that, or use verify-full"
+            ),
+        };
         let mut store = RootCertStore::empty();
-        match &self.roots {
-            _ if self.mode < SslMode::VerifyCa => {}
-            Some(path) => {
-                let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
-                let certificates: Vec<_> =
-                    read.with_context(|| format!("cannot read sslrootcert {}", path.display()))?;
-                store.add_parsable_certificates(certificates);
-                ensure!(!store.is_empty(), "sslrootcert {} has no certificate", path.display());
-            }
-            None => {
-                store.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-            }
-        }
-        Ok(store)
+        store.add_parsable_certificates(roots.iter().cloned());
+        let revocations = self.revocations.as_ref().map(|path| read_pem("sslcrl", path));
+        let chain = WebPkiServerVerifier::builder_with_provider(store.into(), provider.clone())
+            .with_crls(revocations.transpose()?.unwrap_or_default())
+            .enforce_revocation_expiration()
+            .build()
+            .context("cannot check certificates by sslrootcert and sslcrl")?;
+        Ok(Verifier { chain: Some(chain), roots, checks_name, algorithms })
     }
 }
 
-/// Checks as much of a server's certificate as the mode asks for.
-#[derive(Debug)]
-struct Verifier {
-    mode: SslMode,
-    roots: RootCertStore,
-    algorithms: WebPkiSupportedAlgorithms,
+fn read_pem<T: PemObject>(option: &str, path: &Path) -> Result<Vec<T>> {
+    let read = T::pem_file_iter(path).and_then(Iterator::collect);
+    let items: Vec<T> = read.with_context(|| format!("cannot read {option} {}", path.display()))?;
+    ensure!(!items.is_empty(), "{option} {} has nothing of its kind in PEM", path.display());
+    Ok(items)
 }
 
-impl ServerCertVerifier for Verifier {
-    fn verify_server_cert(
-        &self,
-        certificate: &CertificateDer<'_>,
-        intermediates: &[CertificateDer<'_>],
-        host: &ServerName<'_>,
-        _ocsp_response: &[u8],
-        now: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        if self.mode >= SslMode::VerifyCa {
-            let parsed = ParsedCertificate::try_from(certificate)?;
-            let (roots, all) = (&self.roots, self.algorithms.all);
-            verify_server_cert_signed_by_trust_anchor(&parsed, roots, intermediates, now, all)?;
-            if self.mode == SslMode::VerifyFull {
-                verify_server_name(&parsed, host)?;
-            }
-        }
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls12_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        verify_tls13_signature(message, certificate, signature, &self.algorithms)
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.algorithms.supported_schemes()
-    }
+fn take_versions(url: &mut Url) -> Result<Vec<&'static SupportedProtocolVersion>> {
+    let rank = |name: &str| VERSION_NAMES.iter().position(|it| it.eq_ignore_ascii_case(name));
+    let mut bound = |option, default| {
+        let name = url.take(option).filter(|name| !name.is_empty());
+        rank(name.as_deref().unwrap_or(default))
+            .with_context(|| format!("{option} is no version of TLS"))
+    };
+    let least = bound("ssl_min_protocol_version", "TLSv1.2")?;
+    let allowed = Some(least)..=Some(bound("ssl_max_protocol_version", "TLSv1.3")?);
+    let known = [("TLSv1.2", &TLS12), ("TLSv1.3", &TLS13)].into_iter();
+    let versions = Vec::from_iter(known.filter(|it| allowed.contains(&rank(it.0))).map(|it| it.1));
+    ensure!(!versions.is_empty(), "the bounds on the version of TLS allow neither 1.2 nor 1.3");
+    Ok(versions)
 }

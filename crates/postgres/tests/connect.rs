@@ -1,7 +1,9 @@
 //! Connecting to a real server.
 
-use driftwood_postgres::{Database, is_transient};
-use driftwood_testkit::Postgres;
+use std::{collections::BTreeMap, fs, process::Command};
+
+use driftwood_postgres::{Database, Replication, is_transient};
+use driftwood_testkit::{Postgres, eventually};
 
 fn is_encrypted(url: &str) -> anyhow::Result<bool> {
     let query = "SELECT ssl FROM pg_stat_ssl WHERE pid = pg_backend_pid()";
@@ -32,6 +34,86 @@ fn each_sslmode_checks_what_libpq_does() {
     }
 }
 
+/// Whether `psql`, an ordinary connection and a replication connection get in.
+fn outcomes(url: &str, variables: &BTreeMap<&str, &str>) -> [bool; 3] {
+    let mut psql = Command::new(driftwood_packages::postgres::programs().unwrap().join("psql"));
+    let theirs = psql.env_clear().envs(variables).args(["-Xwc", "SELECT", url]).output().unwrap();
+    let database = Database::in_environment(url, &|name| variables.get(name).map(|&it| it.into()));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    [
+        theirs.status.success(),
+        database.as_ref().is_ok_and(|it| it.connect().is_ok()),
+        database.as_ref().is_ok_and(|it| runtime.block_on(Replication::open(it)).is_ok()),
+    ]
+}
+
+#[test]
+fn both_kinds_of_connection_trust_the_servers_that_psql_trusts() {
+    let (server, stranger) = (Postgres::start(), Postgres::start());
+    let homes = [None, Some(&server), Some(&stranger)].map(|trusted| {
+        let home = tempfile::tempdir().unwrap();
+        fs::create_dir(home.path().join(".postgresql")).unwrap();
+        if let Some(trusted) = trusted {
+            fs::copy(trusted.ca_path(), home.path().join(".postgresql/root.crt")).unwrap();
+        }
+        home
+    });
+    let [empty, right_home, wrong_home] = homes.each_ref().map(|it| it.path().display());
+    let [right, wrong] = [&server, &stranger].map(|it| it.ca_path().display().to_string());
+    let table = format!(
+        "yes ?
+         yes ?sslrootcert={right}
+         yes ?sslmode=require HOME={right_home}
+         no ?sslmode=require HOME={wrong_home}
+         yes ?sslmode=verify-ca HOME={right_home}
+         no ?sslmode=verify-ca HOME={wrong_home}
+         no ?sslmode=verify-ca
+         no ?%73slmode=verify-full HOME={wrong_home}
+         yes ?sslrootcert={right} PGSSLMODE=verify-full PGSSLROOTCERT={wrong}
+         no ? PGSSLMODE=verify-full PGSSLROOTCERT={wrong} HOME={right_home}
+         yes ?sslmode=disable PGSSLMODE=verify-full PGSSLROOTCERT={wrong}
+         no ? PGREQUIRESSL=1 HOME={wrong_home}
+         no ? PGSSLMODE=
+         yes ? PGCHANNELBINDING=require
+         no ?sslmode=disable PGCHANNELBINDING=require
+         yes ?sslmode=require PGSSLMAXPROTOCOLVERSION=TLSv1.2
+         no ?sslmode=require PGSSLMINPROTOCOLVERSION=TLSv1.3 PGSSLMAXPROTOCOLVERSION=TLSv1.2
+         no ? PGGSSENCMODE=require
+         yes ?application_name=me@home"
+    );
+    for line in table.lines() {
+        let words = Vec::from_iter(line.split_whitespace());
+        let home = format!("HOME={empty}");
+        let variables = [&*home].into_iter().chain(words[2..].iter().copied());
+        let variables = variables.map(|it| it.split_once('=').unwrap()).collect();
+        assert_eq!(
+            outcomes(&(server.url() + words[1]), &variables),
+            [words[0] == "yes"; 3],
+            "{line}"
+        );
+    }
+}
+
+#[test]
+fn both_kinds_of_connection_log_in_with_each_kind_of_password() {
+    let server = Postgres::start();
+    let mut client = server.client();
+    let rules: String = client.query_one("SHOW hba_file", &[]).unwrap().get(0);
+    let roles = "CREATE ROLE plain LOGIN REPLICATION PASSWORD 'mc²';
+        CREATE ROLE salted LOGIN REPLICATION PASSWORD 'mc²';
+        SET password_encryption = md5; CREATE ROLE hashed LOGIN REPLICATION PASSWORD 'mc²';
+        SELECT pg_reload_conf()";
+    fs::write(rules, "host all plain all password\nhost all salted,hashed all md5\n").unwrap();
+    client.batch_execute(roles).unwrap();
+    eventually(|| is_encrypted(&server.url()).is_err());
+    for role in ["plain", "salted", "hashed"] {
+        let url = format!("postgres://{role}@{}", server.url().split_once('@').unwrap().1);
+        for (password, is_right) in [("mc²", true), ("other", false)] {
+            assert_eq!(outcomes(&url, &[("PGPASSWORD", password)].into()), [is_right; 3], "{role}");
+        }
+    }
+}
+
 #[test]
 fn a_killed_server_is_worth_waiting_for_and_a_wrong_password_is_not() {
     let mut server = Postgres::start();
@@ -59,10 +141,16 @@ fn a_bad_url_is_refused_without_its_password() {
         "postgres://me:hunter2@db/x?sslmode=maybe",
         "postgres://me@db/x?password=hunter2&colour=red",
         "postgres://me:hunter2@a,b/x",
+        "postgres://db?password=hunter2&user=me@home",
+        "postgres://db:5432?user=me&password=a@hunter2",
+        "postgres://me:a@hunter2/b@db/x",
+        "postgres://me@db/x?password=a&hunter2=b",
     ] {
         let refusal = Database::from_url(url).err().expect(url);
         assert!(!format!("{refusal:?}").contains("hunter2"), "{refusal:?}");
     }
     let database = Database::from_url("postgresql://me:hunter2?@db/x?password=hunter2").unwrap();
     assert_eq!(database.to_string(), "postgres://me@db:5432/x");
+    let database = Database::from_url("postgres://db/x?password=a@hunter2&user=me@home").unwrap();
+    assert_eq!(database.to_string(), "postgres://me@home@db:5432/x");
 }

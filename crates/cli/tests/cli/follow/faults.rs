@@ -14,7 +14,7 @@ use super::*;
 use crate::harness::signal;
 
 /// Does something when it is dropped, and so also when a test fails.
-struct Finally<F: FnMut()>(F);
+pub struct Finally<F: FnMut()>(pub F);
 
 impl<F: FnMut()> Drop for Finally<F> {
     fn drop(&mut self) {

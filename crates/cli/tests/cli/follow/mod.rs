@@ -3,6 +3,7 @@
 mod changes;
 mod faults;
 mod schemas;
+mod standbys;
 
 use std::fs;
 
