@@ -13,12 +13,13 @@
 use std::collections::BTreeSet;
 
 use driftwood_flow::RelationId;
+use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
 use super::{Device, carried, local_levels, own_levels::OwnLevel};
 use crate::{
     Check, Epoch, OpenError, Storage, SyncReply,
-    download::Subscriptions,
+    download::{Subscriptions, set_lengths},
     storage::{Space, require},
     stored,
 };
@@ -134,6 +135,11 @@ impl Device {
         if replaced.is_empty() && !is_over {
             return Ok(());
         }
+        let mut seen = self.subscriptions.shown_levels(disk);
+        seen.retain(|place, _| !self.subscriptions.erased_levels().contains_key(place));
+        OwnLevel::scan(disk, &self.app, |place, own| {
+            seen.entry(place).or_default().merge(&own.level);
+        })?;
         replaced.iter().for_each(|&relation| self.subscriptions.forget_earlier(disk, relation));
         // No edge will send those that are left, so nothing of them can be trusted again.
         for relation in self.losses.outdated.take_if(|_| is_over).into_iter().flatten() {
@@ -149,6 +155,8 @@ impl Device {
         }
         OwnLevel::restore(disk, &self.app, self.subscriptions.holder_mut())?;
         local_levels::restore(disk, self.subscriptions.holder_mut())?;
+        seen.retain(|(tally, key), level| !self.holder().level(*tally, key).covers(level));
+        set_lengths::keep(disk, [&self.app, self.subscriptions.followed()], &seen);
         self.losses.resets += 1;
         Ok(())
     }

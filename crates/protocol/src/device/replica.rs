@@ -13,7 +13,8 @@ use super::{
     unreflected::UnreflectedLedgers, writes::Writes,
 };
 use crate::{
-    Caller, Cell, LedgerId, OpenError, Start, Storage, Update, WriterId, download::Subscriptions,
+    Caller, Cell, LedgerId, OpenError, Start, Storage, Update, WriterId,
+    download::{Subscriptions, set_lengths},
 };
 
 /// A device's state.
@@ -124,7 +125,10 @@ impl Device {
                 return Err(DeviceError::DayClosed(name()));
             }
             let level = levels.get(&(tally, key.clone())).copied();
-            let level = level.unwrap_or_else(|| self.holder().level(tally, &key));
+            let level = level.unwrap_or_else(|| {
+                let seen = set_lengths::get(disk, &self.app, tally, &key);
+                self.holder().level(tally, &key).joined(&seen)
+            });
             let (lane, amount) =
                 kind.amount(op, level).map_err(|why| DeviceError::WrongOperation(name(), why))?;
             if amount == 0 {
@@ -287,7 +291,7 @@ impl Device {
     }
 
     /// The cluster's policies decide, unless only the game's file lets the role write `tally` at all.
-    fn write_check(&self, tally: RelationId) -> Option<WriteCheck> {
+    pub(super) fn write_check(&self, tally: RelationId) -> Option<WriteCheck> {
         let (Identity { role, claims, .. }, followed) =
             (&self.identity, self.subscriptions.followed());
         let app = if followed.may_write(role, tally).is_some() { followed } else { &self.app };

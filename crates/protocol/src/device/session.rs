@@ -448,6 +448,7 @@ impl Device {
     ) -> Result<(), DeviceError> {
         let (losses, unreflected) = (self.losses.clone(), self.unreflected.clone());
         let received = receive(self, disk, session);
+        self.keep_erased_lengths(disk);
         if self.losses != losses {
             self.losses.save(disk);
         }

@@ -4,7 +4,7 @@
 //! slices' counts. But a device keeps the level of a row that has left, since the row may come back.
 //! So it notes the keys that a check has left out, and checks each when it is next in a slice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::{Key, RelationId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,7 +13,7 @@ use super::{Device, claims::Levels};
 use crate::{
     OpenError, Storage,
     check::sliced_tallies,
-    download::Subscriptions,
+    download::{Subscriptions, set_lengths},
     storage::{Space, require},
     stored,
 };
@@ -57,6 +57,17 @@ impl Device {
             self.record.subscription_mark = self.record.subscription_mark.wrapping_add(1);
             self.conclude(disk);
         }
+    }
+
+    /// Of the slices that were erased, keeps only what the writes that the present token allows will need.
+    pub(super) fn keep_erased_lengths(&self, disk: &mut dyn Storage) {
+        let (apps, mut checks) = ([&*self.app, self.subscriptions.followed()], BTreeMap::new());
+        let erased = self.subscriptions.erased_levels().iter().filter(|((tally, key), _)| {
+            apps.iter().any(|app| app.may_write(&self.identity.role, *tally).is_some())
+                && (checks.entry(*tally).or_insert_with(|| self.write_check(*tally)).as_ref())
+                    .is_none_or(|check| check.allows(key))
+        });
+        set_lengths::keep(disk, apps, erased);
     }
 
     /// The levels that a check must claim now, if one is due, and the keys that it leaves out.

@@ -34,8 +34,8 @@ pub use pack::{Fetch, PACKS_KEPT_BYTES, PackEncoding, PackId, PackSizes};
 pub use publisher::Publisher;
 pub(crate) use request::abridge;
 pub use request::{Cursor, Request};
-pub(crate) use subscriptions::migrate_views;
 pub use subscriptions::{Offer, Progress, Subscriptions};
+pub(crate) use subscriptions::{migrate_views, set_lengths};
 
 /// A piece that cannot be used. Nothing has changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

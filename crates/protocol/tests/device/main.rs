@@ -19,6 +19,7 @@ mod reading;
 mod releases;
 mod resumed;
 mod sealed;
+mod sets;
 mod slices;
 mod upgrades;
 mod whole;

@@ -2,7 +2,7 @@
 
 use driftwood_flow::{Calendar, Key, RelationId};
 
-use super::{Subscriptions, slice::Slice, source};
+use super::{Subscriptions, set_lengths, slice::Slice, source};
 use crate::{OpenError, Storage, storage::Space, stored};
 
 const CALENDAR: &[u8] = &[21];
@@ -18,6 +18,7 @@ impl Subscriptions {
     pub fn set_calendar(&mut self, disk: &mut dyn Storage, calendar: Calendar) {
         disk.put(&Space::Views.key(&[CALENDAR]), &stored::encode(&calendar));
         self.holder.set_calendar(calendar);
+        set_lengths::erase_closed(disk, &self.holder);
         let is_closed = |(tally, key): &(RelationId, Key)| self.holder.has_closed(*tally, key);
         self.erased.retain(|place, _| !is_closed(place));
         for &relation in self.each.keys() {

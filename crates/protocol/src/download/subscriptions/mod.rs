@@ -7,6 +7,7 @@ mod inquiry;
 mod keys_read;
 mod migration;
 mod names;
+pub(crate) mod set_lengths;
 mod slice;
 mod snapshot;
 mod source;
@@ -76,7 +77,7 @@ impl Subscriptions {
         for (archive, download_state) in Archive::list(disk)? {
             let relation = archive.relation();
             if app.get(relation).is_none() {
-                archive.erase(disk);
+                Subscription::erase_unknown(disk, [&app, followed], archive, download_state);
                 continue;
             }
             let subscription =
@@ -156,7 +157,9 @@ impl Subscriptions {
     /// Removes `relation` from `disk`. A holder cannot forget, so open the rest again.
     pub fn unsubscribe(mut self, disk: &mut dyn Storage, relation: RelationId) {
         if let Some(subscription) = self.each.remove(&relation) {
+            let levels = subscription.levels(disk, &self.holder);
             subscription.erase(disk);
+            set_lengths::keep(disk, [self.holder.app(), self.followed()], &levels);
         }
     }
 
@@ -191,13 +194,17 @@ impl Subscriptions {
     /// The highest bound that edges have sent for each key.
     pub fn shown_levels(&self, disk: &mut dyn Storage) -> BTreeMap<(RelationId, Key), Level> {
         let mut levels = self.erased.clone();
-        for relation in self.relations() {
-            let bounds = self.holder.state(relation).bounds().clone();
-            for (place, level) in bounds.into_iter().chain(source::levels(disk, relation)) {
+        for subscription in self.each.values() {
+            for (place, level) in subscription.levels(disk, &self.holder) {
                 levels.entry(place).or_default().merge(&level);
             }
         }
         levels
+    }
+
+    /// The levels of earlier claims' slices, which the next start will lack.
+    pub(crate) fn erased_levels(&self) -> &BTreeMap<(RelationId, Key), Level> {
+        &self.erased
     }
 
     /// For each slice that is held, the keys of tallies that it depends on.

@@ -81,6 +81,12 @@ pub(super) fn load<'a>(
     app.filter(|app| app.get(relation).is_some()).ok_or(DownloadError::Malformed)
 }
 
+/// The application that `relation` is read by, from its stored file alone.
+pub(super) fn compile(disk: &mut dyn Storage, relation: RelationId) -> Option<Arc<App>> {
+    let app = crate::version::compile(&read(disk, relation)?.sql).ok();
+    app.filter(|app| app.get(relation).is_some())
+}
+
 pub(super) fn erase(disk: &mut dyn Storage, relation: RelationId) {
     disk.delete(&key(relation));
 }

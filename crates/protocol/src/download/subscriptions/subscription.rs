@@ -30,6 +30,7 @@ use super::{
     archive::Archive,
     basis::Basis,
     names::Names,
+    set_lengths,
     slice::{Levels, Slice},
     snapshot, source,
     survey::{Holdings, Survey},
@@ -247,6 +248,34 @@ impl Subscription {
     /// Removes all of it from `disk`.
     pub fn erase(self, disk: &mut dyn Storage) {
         self.archive.erase(disk);
+    }
+
+    /// The same for the download of a relation that the game no longer has. The lengths in the sets of `apps` stay.
+    pub fn erase_unknown(
+        disk: &mut dyn Storage,
+        apps: [&App; 2],
+        archive: Archive,
+        download_state: DownloadState,
+    ) {
+        let relation = archive.relation();
+        if let Some(app) = source::compile(disk, relation) {
+            let mut holder = Holder::new(app.clone());
+            if let Ok(it) = Self::restore(disk, &mut holder, &app, archive, download_state) {
+                let levels = it.levels(disk, &holder);
+                set_lengths::keep(disk, apps, &levels);
+            }
+        }
+        Archive::new(relation).erase(disk);
+    }
+
+    /// The bounds of its state, and those that are kept beside it.
+    pub fn levels(&self, disk: &mut dyn Storage, holder: &Holder) -> Levels {
+        let relation = self.archive.relation();
+        let mut levels = holder.state(relation).bounds().clone();
+        for (place, level) in source::levels(disk, relation) {
+            levels.entry(place).or_default().merge(&level);
+        }
+        levels
     }
 
     pub fn request(&self) -> Request {

@@ -33,6 +33,9 @@ use crate::{
     },
 };
 
+/// Each slot is looked for in every lone batch, so beyond this many it is cheaper to show everything.
+const SLOTS_SHOWN_MAX: usize = 64;
+
 /// When the stamp will be committed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Commit {
@@ -71,6 +74,7 @@ pub(super) fn stamp(
     state: &mut State,
     io: &mut Io,
 ) -> Result<Stamp, Refusal> {
+    show_levels_read(&writes, state);
     let mut levels = BTreeMap::new();
     let (edits, updates) = sort(caller, writes, identity.catching_up, &mut levels, state)?;
     // A refused write must use up no dots.
@@ -120,6 +124,25 @@ pub(super) fn stamp(
     identity.author = author;
     identity.save(io.disk);
     Ok(stamp)
+}
+
+/// A write to a set counts on from the tree's level, and one to a `PN_COUNTER` needs room above that.
+/// But the tree may lack what the books have counted since the last round.
+fn show_levels_read(writes: &[Write], State { edits, ledgers, tree, .. }: &mut State) {
+    let mut slots = Vec::new();
+    for write in writes {
+        let Write::Tally(tally, key, _) = write else { continue };
+        let kind = edits.latest.app().get(*tally).and_then(|it| it.tally_kind());
+        if matches!(kind, Some(TallyKind::Set | TallyKind::PnCounter)) {
+            let slot = |lane| tree.cells.find(&Cell { tally: *tally, lane, key: key.clone() });
+            slots.extend([Lane::Up, Lane::Down].into_iter().filter_map(slot));
+        }
+    }
+    match slots.len() {
+        0 => {}
+        1..=SLOTS_SHOWN_MAX => ledgers.show_to_reader(&slots, tree),
+        _ => ledgers.show_all(tree),
+    }
 }
 
 /// Whether this edge's files declare all that `stamp` writes just as the stamp's own file does.

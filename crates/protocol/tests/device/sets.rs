@@ -1,0 +1,124 @@
+//! A write to a `SET` beats all that its replica has seen, whatever that replica shows at the time.
+
+use std::sync::{Arc, LazyLock};
+
+use driftwood_flow::{App, Claims, RelationId, TallyOp};
+use driftwood_protocol::{Caller, Durability, Request, Start, Tuning, Write, device::Device};
+
+use crate::{cluster::Cluster, phone::Phone};
+
+const VARIABLES: &str = "
+    CREATE SET muted (id BIGINT);
+    CREATE TABLE plays (id BIGINT PRIMARY KEY, count COUNTER);
+    GRANT ALL ON muted, plays TO phone;";
+const VIEWS: &str = "
+    CREATE VIEW low AS SELECT id FROM muted WHERE id < 100;
+    CREATE VIEW mine AS SELECT id FROM muted WHERE id = (auth.jwt() ->> 'id')::BIGINT;
+    GRANT SELECT ON low, mine TO phone;";
+
+static APP: LazyLock<Arc<App>> =
+    LazyLock::new(|| App::from_sql(&[VARIABLES, VIEWS].concat()).unwrap().into());
+
+fn id(name: &str) -> RelationId {
+    APP.find(name).unwrap()
+}
+
+fn start(size: u16) -> (Cluster, Phone) {
+    let cluster = Cluster::running(APP.clone(), size, Tuning::default());
+    (cluster, Phone::built_with(APP.clone(), "ann", "phone"))
+}
+
+fn write(phone: &mut Phone, key: i64, op: TallyOp) {
+    phone.device.write(&mut phone.disk, [(id("muted"), key.into(), op)]).unwrap();
+}
+
+fn write_at(cluster: &mut Cluster, seat: u16, key: i64, op: TallyOp) {
+    let caller = Caller { role: "phone".into(), claims: Claims::new("server") };
+    let writes = vec![Write::Tally(id("muted"), key.into(), op)];
+    cluster.try_ask(seat, Request::Write(caller, writes, Durability::Safe)).unwrap();
+}
+
+fn muted(cluster: &mut Cluster) -> Vec<i64> {
+    cluster.run(10_000);
+    let rows = cluster.edge(0).replica().read(id("muted"));
+    rows.iter().filter_map(|row| row[0].as_int()).collect()
+}
+
+/// The phone has seen that 1 is there, and that 2 was removed. It then does the opposite to each.
+fn reverses_what_it_has_seen(relation: &str, forget: impl FnOnce(&mut Cluster, &mut Phone)) {
+    let (mut cluster, mut phone) = start(3);
+    for (key, op) in [(1, TallyOp::Insert), (2, TallyOp::Insert), (2, TallyOp::Remove)] {
+        write_at(&mut cluster, 0, key, op);
+    }
+    assert_eq!(muted(&mut cluster), [1]);
+    phone.device.subscribe(&mut phone.disk, id(relation)).unwrap();
+    assert!(phone.sync(&mut cluster, 0).current);
+
+    forget(&mut cluster, &mut phone);
+    assert_eq!(phone.device.holder().level(id("muted"), &1.into()).up, 0);
+    write(&mut phone, 1, TallyOp::Remove);
+    write(&mut phone, 2, TallyOp::Insert);
+    phone.drain(&mut cluster, 0);
+    assert_eq!(muted(&mut cluster), [2]);
+}
+
+#[test]
+fn a_phone_writes_on_from_a_set_that_it_no_longer_holds() {
+    reverses_what_it_has_seen("muted", |_, phone| {
+        let start = Start { vouched: true, entropy: 0 };
+        let device = Device::open(APP.clone(), &phone.identity, start, &mut phone.disk).unwrap();
+        device.unsubscribe(&mut phone.disk, id("muted"));
+        phone.update(APP.clone());
+    });
+}
+
+#[test]
+fn a_phone_writes_on_from_a_view_that_its_game_has_dropped() {
+    reverses_what_it_has_seen("low", |_, phone| {
+        phone.update(App::from_sql(VARIABLES).unwrap().into());
+    });
+}
+
+#[test]
+fn a_phone_writes_on_from_the_slices_of_earlier_claims() {
+    reverses_what_it_has_seen("mine", |cluster, phone| {
+        for key in 1..=3 {
+            phone.take_token("phone", Claims::new("ann").with("id", key));
+            assert!(phone.sync(cluster, 0).current);
+        }
+        phone.update(APP.clone());
+    });
+}
+
+#[test]
+fn a_phone_writes_on_from_its_own_writes_after_a_reset() {
+    let (mut cluster, mut phone) = start(3);
+    write(&mut phone, 1, TallyOp::Insert);
+    write(&mut phone, 1, TallyOp::Remove);
+    phone.drain(&mut cluster, 0);
+    (0..3).for_each(|seat| cluster.wipe_with(seat, APP.clone()));
+    cluster.run(30_000);
+    (0..3).for_each(|_| _ = phone.sync(&mut cluster, 0));
+    let length = |phone: &Phone| phone.device.holder().level(id("muted"), &1.into()).up;
+    assert_eq!((phone.device.resets(), length(&phone)), (1, 0));
+    write(&mut phone, 1, TallyOp::Insert);
+    assert_eq!(length(&phone), 3);
+}
+
+#[test]
+fn an_edge_writes_on_from_a_phones_write_that_it_has_not_shown_yet() {
+    let (mut cluster, _) = start(6);
+    for seat in 0..6 {
+        let mut phone = Phone::built_with(APP.clone(), &format!("phone {seat}"), "phone");
+        let (inserted, removed) = (i64::from(seat), 10 + i64::from(seat));
+        let plays = (0..5000).map(|key| (id("plays"), key.into(), TallyOp::Add(1)));
+        phone.device.write(&mut phone.disk, plays).unwrap();
+        write(&mut phone, inserted, TallyOp::Insert);
+        write(&mut phone, removed, TallyOp::Insert);
+        write(&mut phone, removed, TallyOp::Remove);
+        assert!(phone.sync(&mut cluster, seat).safe);
+        write_at(&mut cluster, seat, inserted, TallyOp::Remove);
+        write_at(&mut cluster, seat, removed, TallyOp::Insert);
+    }
+    assert_eq!(muted(&mut cluster), Vec::from_iter(10..16));
+}
