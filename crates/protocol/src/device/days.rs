@@ -1,7 +1,8 @@
 //! A device's date. Its shell tells it the time, so it needs no edge to start a new day.
 //!
 //! Each reply brings the date that the cluster has agreed on. The device is never before that, and a
-//! clock that is days past it is corrected, if the edge's own clock confirms the date.
+//! clock that is days past it is corrected, if the edge's own clock confirms the date. The correction
+//! lasts until the next sync, or until the clock is set back.
 
 use driftwood_flow::{Calendar, Date};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ use crate::{OpenError, Storage, SyncReply, storage::Space, stored};
 const DAY_S: i64 = 24 * 60 * 60;
 /// Around midnight, even a right clock may be a day past the agreed date.
 const LEAD_DAYS_MIN: i64 = 2;
+/// A clock that falls by less has been adjusted, and is as many days ahead as it was.
+const ADJUSTMENT_S_MAX: i64 = 60 * 60;
 /// No time zone is further from UTC.
 const OFFSET_MINUTES_MAX: u32 = 18 * 60;
 
@@ -20,11 +23,15 @@ const OFFSET_MINUTES_MAX: u32 = 18 * 60;
 pub(super) struct Clock {
     /// The time that it was last told.
     #[serde(skip)]
-    unix_s: Option<i64>,
+    pub unix_s: Option<i64>,
     /// The agreed date in the last reply.
     #[serde(skip)]
     last_told: Option<Date>,
     utc_offset_minutes: i32,
+    /// Where earlier releases kept the lead. They took a late reply for a fast clock, so it is not believed.
+    unused: Option<Lead>,
+    /// It has a record of its own.
+    #[serde(skip)]
     lead: Option<Lead>,
 }
 
@@ -32,18 +39,37 @@ pub(super) struct Clock {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Lead {
     days: i64,
-    /// The day that the clock gave then. If it gives an earlier one, it has been set since.
-    measured_on: i64,
+    /// The latest day that the clock has given since. If it gives an earlier one, it has been set.
+    latest_day: i64,
 }
 
 impl Clock {
     pub fn load(disk: &mut dyn Storage) -> Result<Self, OpenError> {
         let clock = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
-        clock.map(Option::unwrap_or_default).map_err(|_| OpenError::Damaged("clock"))
+        let lead = disk.get(&lead_key()).map(|record| stored::decode(&record)).transpose();
+        let (clock, lead) = clock.ok().zip(lead.ok()).ok_or(OpenError::Damaged("clock"))?;
+        Ok(Self { lead, unused: None, ..clock.unwrap_or_default() })
+    }
+
+    /// What becomes of the lead once the clock has given this time.
+    fn lead_at(self, unix_s: i64) -> Option<Lead> {
+        let Lead { days, latest_day } = self.lead?;
+        let is_set_back = unix_s.saturating_add(ADJUSTMENT_S_MAX).div_euclid(DAY_S) < latest_day;
+        let latest_day = latest_day.max(unix_s.div_euclid(DAY_S));
+        (!is_set_back).then_some(Lead { days, latest_day })
+    }
+
+    fn set_lead(&mut self, disk: &mut dyn Storage, lead: Option<Lead>) {
+        if std::mem::replace(&mut self.lead, lead) != lead {
+            match lead {
+                Some(lead) => disk.put(&lead_key(), &stored::encode(&lead)),
+                None => disk.delete(&lead_key()),
+            }
+        }
     }
 
     fn date_at(self, unix_s: i64, agreed: Option<Date>) -> Option<Date> {
-        let lead = self.lead.filter(|lead| lead.measured_on <= unix_s.div_euclid(DAY_S));
+        let lead = self.lead_at(unix_s);
         let unix_s = unix_s.saturating_sub(lead.map_or(0, |lead| lead.days.saturating_mul(DAY_S)));
         let unix_s = agreed.map_or(unix_s, |agreed| unix_s.max(agreed.days() * DAY_S));
         let local_s = unix_s.saturating_add(60 * i64::from(self.utc_offset_minutes));
@@ -56,14 +82,16 @@ impl Device {
     pub fn set_time(&mut self, disk: &mut dyn Storage, unix_s: i64) {
         self.clock.unix_s = Some(unix_s);
         if self.is_other_day(unix_s) {
+            self.clock.set_lead(disk, self.clock.lead_at(unix_s));
             self.conclude(disk);
         }
     }
 
-    /// Whether [`Self::set_time`] would change what `CURRENT_DATE` gives.
+    /// Whether [`Self::set_time`] would change what `CURRENT_DATE` gives, now or later.
     pub fn is_other_day(&self, unix_s: i64) -> bool {
         let held = self.holder().calendar().today;
-        self.uses_days() && self.date_at(unix_s).is_some_and(|date| Some(date) != held)
+        self.clock.lead_at(unix_s) != self.clock.lead
+            || self.uses_days() && self.date_at(unix_s).is_some_and(|date| Some(date) != held)
     }
 
     /// Whether its own SQL file, or the cluster's, has any use for a date.
@@ -92,20 +120,25 @@ impl Device {
         Ok(())
     }
 
-    pub(super) fn receive_date(&mut self, disk: &mut dyn Storage, reply: &SyncReply) {
+    /// `sent_at_s` is what the clock gave when the request was made.
+    pub(super) fn receive_date(
+        &mut self,
+        disk: &mut dyn Storage,
+        sent_at_s: Option<i64>,
+        reply: &SyncReply,
+    ) {
         let known = self.holder().calendar().agreed;
         let Some(told) = reply.agreed_date else { return };
         self.clock.last_told = Some(told);
         if Some(told) < known || Some(reply.restoration) < self.record.restoration {
             return;
         }
-        if let Some(unix_s) = self.clock.unix_s.filter(|_| reply.is_date_confirmed) {
-            let measured_on = unix_s.div_euclid(DAY_S);
-            let lead = Some(Lead { days: measured_on - told.days(), measured_on });
-            let lead = lead.filter(|lead| lead.days >= LEAD_DAYS_MIN);
-            if std::mem::replace(&mut self.clock.lead, lead) != lead {
-                disk.put(&key(), &stored::encode(&self.clock));
-            }
+        // The reply may have waited for days, while the device slept. But it is no older than its request.
+        let earliest_s = sent_at_s.min(self.clock.unix_s);
+        if let Some(unix_s) = earliest_s.filter(|_| reply.is_date_confirmed) {
+            let latest_day = unix_s.div_euclid(DAY_S);
+            let lead = Some(Lead { days: latest_day - told.days(), latest_day });
+            self.clock.set_lead(disk, lead.filter(|lead| lead.days >= LEAD_DAYS_MIN));
         }
         self.follow_calendar(disk, Some(told));
     }
@@ -137,4 +170,8 @@ impl Device {
 
 fn key() -> Vec<u8> {
     Space::Device.key(&[b"clock"])
+}
+
+fn lead_key() -> Vec<u8> {
+    Space::Device.key(&[b"lead of the clock"])
 }

@@ -87,8 +87,6 @@ impl Device {
         disk: &mut dyn Storage,
         reply: &SyncReply,
     ) -> Result<bool, OpenError> {
-        // First, since the pieces of this reply lack the days that its date closes.
-        self.receive_date(disk, reply);
         let record = &mut self.record;
         // Before its first reply a device has nothing to check, unless damage has taken some of its writes.
         let is_new = record.restoration.is_none() && self.losses.resets == 0;

@@ -119,6 +119,8 @@ pub struct Exchange {
     extents: Vec<Extent>,
     /// The downloads as their subscriptions asked for them, before any was made smaller.
     downloads: Vec<download::Request>,
+    /// The time that the device had last been told.
+    sent_at_s: Option<i64>,
 }
 
 /// How a sync ended.
@@ -336,7 +338,8 @@ impl Device {
             relay,
             saved_under,
         };
-        Ok(Exchange { request, token: self.identity.token.clone(), extents, downloads })
+        let (token, sent_at_s) = (self.identity.token.clone(), self.clock.unix_s);
+        Ok(Exchange { request, token, extents, downloads, sent_at_s })
     }
 
     fn relay_request(
@@ -492,6 +495,8 @@ impl Device {
         exchange: &Exchange,
         reply: &SyncReply,
     ) -> Result<bool, DeviceError> {
+        // First, since the pieces of this reply lack the days that its date closes.
+        self.receive_date(disk, exchange.sent_at_s, reply);
         if self.receive_losses(disk, reply)? {
             // The request was made in ignorance, so the reply is of no other use.
             session.deliveries.restart();

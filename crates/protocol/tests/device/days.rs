@@ -165,3 +165,48 @@ fn a_sync_corrects_a_phones_date_unless_the_edges_own_clock_is_wrong() {
     // Its owner has put the clock right.
     assert_eq!(date_after(2, None), date(2));
 }
+
+/// Starts the game again, with a clock that gives so many seconds into `day`. Returns the day that it shows.
+fn day_at(phone: &mut Phone, day: i64, seconds: i64) -> i64 {
+    phone.update(APP.clone());
+    phone.device.set_time(&mut phone.disk, date(day).days() * 86_400 + seconds);
+    phone.device.holder().calendar().today.unwrap().days() - date(0).days()
+}
+
+#[test]
+fn a_reply_that_is_read_days_later_leaves_a_right_clock_alone() {
+    let (mut cluster, mut phone) = (cluster(3), phone());
+    day_at(&mut phone, 0, 23 * 3600);
+    let mut session = phone.device.begin_sync();
+    let (exchange, reply) = phone.send(&mut cluster, 0, &session);
+    set_clocks(&mut cluster, 0..3, 2);
+    phone.device.set_time(&mut phone.disk, date(2).days() * 86_400 + 3600);
+    phone.device.receive(0, &mut phone.disk, &mut session, &exchange, &reply).unwrap();
+
+    let today = day_at(&mut phone, 2, 3600);
+    write(&mut phone, "spend", key(today, "ann"), TallyOp::Add(1));
+    phone.drain(&mut cluster, 0);
+    assert_eq!(cluster.edge(0).replica().level(id("spend"), &key(2, "ann")).up, 1);
+}
+
+#[test]
+fn a_correction_ends_for_good_when_the_clock_is_put_right() {
+    for put_right_on in [0, 4] {
+        let (mut cluster, mut phone) = (cluster(3), phone());
+        day_at(&mut phone, 3, 0);
+        phone.sync(&mut cluster, 0);
+        assert_eq!(day_at(&mut phone, 3, -5), 0, "a step of seconds is no new date");
+        assert_eq!(day_at(&mut phone, put_right_on + 3, 0), put_right_on);
+        (put_right_on..10).for_each(|day| assert_eq!(day_at(&mut phone, day, 0), day));
+    }
+}
+
+#[test]
+fn the_lead_that_an_earlier_release_has_stored_is_not_believed() {
+    let (mut cluster, mut phone) = (cluster(3), phone());
+    phone.sync(&mut cluster, 0);
+    phone.device.set_utc_offset(&mut phone.disk, 60).unwrap();
+    let (_, record) = phone.disk.0.iter_mut().find(|(key, _)| &key[1..] == b"clock").unwrap();
+    *record = postcard::to_stdvec(&(record[0], 60_i32, Some((3_i64, date(3).days())))).unwrap();
+    assert_eq!(day_at(&mut phone, 3, 23 * 3600), 4);
+}
