@@ -131,6 +131,30 @@ impl<T: Tuple> Graph<T> {
         was_interrupted
     }
 
+    /// Drops the operators that none of `sinks` needs. A source that nobody feeds takes the place of each.
+    pub fn retain(&mut self, sinks: &[NodeId]) {
+        let needed = self.feeders(sinks);
+        for (node, is_needed) in self.nodes.iter_mut().zip(needed) {
+            if !is_needed && !matches!(node, Node::Source(_)) {
+                *node = Node::Source(Load::default());
+            }
+        }
+    }
+
+    /// For each node, whether it is one of `tops` or feeds one, however indirectly.
+    fn feeders(&self, tops: &[NodeId]) -> Vec<bool> {
+        let mut is_reached = vec![false; self.nodes.len()];
+        tops.iter().for_each(|top| is_reached[top.0] = true);
+        for (place, node) in self.nodes.iter().enumerate().rev() {
+            if is_reached[place]
+                && let Node::Operator { left, right, .. } | Node::Join { left, right, .. } = node
+            {
+                (is_reached[left.0], is_reached[right.0]) = (true, true);
+            }
+        }
+        is_reached
+    }
+
     /// How many changes of `plan` have passed, if it has a node of its own.
     pub fn changes_of(&self, plan: &Plan) -> Option<u64> {
         self.compiled.get(plan).map(|node| self.changes[node.0])

@@ -227,20 +227,15 @@ impl<T: Tuple> BoundedJoin<T> {
 impl<T: Tuple> Graph<T> {
     /// The sources and the joins among `tops` and all that feeds them, in order.
     pub fn sources_and_joins(&self, tops: &[NodeId]) -> Vec<NodeId> {
-        let mut is_reached = vec![false; self.nodes.len()];
-        tops.iter().for_each(|top| is_reached[top.0] = true);
-        let mut found = Vec::new();
-        for (place, node) in self.nodes.iter().enumerate().rev() {
-            if !is_reached[place] {
-                continue;
-            }
-            if let Node::Operator { left, right, .. } | Node::Join { left, right, .. } = node {
-                (is_reached[left.0], is_reached[right.0]) = (true, true);
-            }
-            found.extend((!matches!(node, Node::Operator { .. })).then_some(NodeId(place)));
-        }
-        found.reverse();
-        found
+        let is_listed = |&(place, is_reached): &(usize, bool)| {
+            is_reached && !matches!(self.nodes[place], Node::Operator { .. })
+        };
+        self.feeders(tops)
+            .into_iter()
+            .enumerate()
+            .filter(is_listed)
+            .map(|it| NodeId(it.0))
+            .collect()
     }
 
     /// The first join under `tops` that is suspended.

@@ -129,6 +129,8 @@ impl Maintained {
             self.outputs.remove(place);
             self.sinks.remove(place);
         }
+        // Nobody would build them again when a day closes, and their state would then be wrong.
+        self.graph.retain(&self.sinks);
     }
 
     /// Has the next pass run a change of a carrier, and says whether it is time for that pass.
