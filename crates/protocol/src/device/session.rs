@@ -658,7 +658,9 @@ impl Device {
         fetched: &mut Vec<RelationId>,
     ) -> Result<(), DeviceError> {
         self.subscriptions.let_go_back(|relation| self.losses.is_outdated(relation));
+        let lacks_file = reply.version.as_ref().is_some_and(|it| it.id < self.followed_id());
         if !reply.pieces.is_empty() {
+            self.subscriptions.set_edge_lacks_file(lacks_file);
             carried::receive(disk, &reply.relay);
             session.suspended = reply.suspended.or(session.suspended);
             session.coverage = reply.relay.coverage.clone();
@@ -684,7 +686,6 @@ impl Device {
             };
             fetched.extend((progress == Ok(Progress::Done)).then_some(request.relation));
             // An empty piece is a refusal, unless the edge's SQL file is too old to have the relation.
-            let lacks_file = reply.version.as_ref().is_some_and(|it| it.id < self.followed_id());
             match piece.is_empty() && !lacks_file {
                 true => session.note_progress(request.relation, progress)?,
                 false => self.note_progress(disk, session, request.relation, progress)?,

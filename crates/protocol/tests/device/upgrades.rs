@@ -557,3 +557,45 @@ fn a_game_is_sent_no_encoding_that_it_has_not_announced_and_its_writes_count() {
     let reply = cluster.sync(0, caller, &request);
     assert!(reply.receipts[0].safe && reply.pieces[0].is_empty() && reply.relay.edits.is_empty());
 }
+
+#[test]
+fn a_raised_second_cap_waits_for_counts_from_an_edge_that_has_it() {
+    let with_cap = |cap| {
+        let view = format!(
+            "CREATE VIEW fresh AS SELECT c.id FROM campaigns c
+               LEFT JOIN impressions i ON i.campaign = c.id LEFT JOIN clicks k ON k.campaign = c.id
+             WHERE i.count < c.cap AND k.count < {cap};
+             GRANT SELECT ON fresh TO phone;"
+        );
+        file("", "", &[CLICKS, &view].concat())
+    };
+    let (old, mut cluster) = (with_cap(10), Cluster::with_campaigns());
+    let [clicks, fresh] = ["clicks", "fresh"].map(|name| old.find(name).unwrap());
+    cluster.stop_relaying();
+    cluster.apply(0, old.clone());
+    cluster.write(0, Write::Tally(clicks, 1.into(), TallyOp::Add(100)));
+    cluster.write(0, Write::Tally(clicks, 2.into(), TallyOp::Add(20)));
+    cluster.run(5_000);
+    let mut phone = Phone::built_with(old.clone(), "a", "phone");
+    phone.device.subscribe(&mut phone.disk, fresh).unwrap();
+    let listed_after = |phone: &mut Phone, cluster: &mut Cluster, seat| {
+        let rows =
+            |phone: &Phone| Vec::from_iter(phone.device.holder().read(fresh).unwrap().iter());
+        phone.sync(cluster, seat);
+        let listed = rows(phone);
+        phone.update(old.clone());
+        assert_eq!(rows(phone), listed);
+        listed
+    };
+    assert_eq!(listed_after(&mut phone, &mut cluster, 2), []);
+
+    cluster.cut_off.insert(2);
+    cluster.apply(0, with_cap(50));
+    let session = phone.device.begin_sync();
+    let (exchange, mut head) = phone.send(&mut cluster, 0, &session);
+    head.pieces.clear();
+    phone.device.receive_head(0, &mut phone.disk, session, &exchange, &head).unwrap();
+    assert!(phone.device.holder().read(fresh).unwrap().is_empty());
+    assert_eq!(listed_after(&mut phone, &mut cluster, 2), []);
+    assert_eq!(listed_after(&mut phone, &mut cluster, 0), [Row::new([2.into()])]);
+}

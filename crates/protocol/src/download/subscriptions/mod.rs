@@ -48,6 +48,8 @@ pub struct Subscriptions {
     claims: Claims,
     /// The levels of earlier claims' slices. They have left the disk, but a holder cannot forget.
     erased: Levels,
+    /// The edge that has sent the last pieces lacks `version`.
+    edge_lacks_file: bool,
 }
 
 /// Where a download stands after a piece.
@@ -84,8 +86,14 @@ impl Subscriptions {
                 Subscription::restore(disk, &mut holder, followed, archive, download_state);
             each.insert(relation, subscription.map_err(|_| OpenError::Damaged("view"))?);
         }
-        let mut subscriptions =
-            Self { holder, each, version, claims: claims.clone(), erased: Levels::new() };
+        let mut subscriptions = Self {
+            holder,
+            each,
+            version,
+            claims: claims.clone(),
+            erased: Levels::new(),
+            edge_lacks_file: false,
+        };
         subscriptions.set_claims(disk, claims);
         if let Some(record) = disk.get(&Space::Views.key(&[WHOLE_FILE])) {
             // The game may have been updated since, and understand more of it.
@@ -105,8 +113,8 @@ impl Subscriptions {
         self.version.as_ref().map_or(self.holder.app(), |version| &version.app)
     }
 
-    /// Takes up `version`, the known part of `file`. A relation whose edition changes reads as it did until its next download
-    /// is whole; any other keeps its cursor.
+    /// Takes up `version`, the known part of `file`. A relation whose edition or limits change reads as it did
+    /// until its next download is whole. It keeps its cursor if the edition stays.
     pub fn follow(&mut self, disk: &mut dyn Storage, file: &SqlFile, version: Version) {
         let key = Space::Views.key(&[WHOLE_FILE]);
         match version.app.source() == file.sql {
@@ -291,6 +299,11 @@ impl Subscriptions {
         self.each.values_mut().for_each(|it| it.set_offer(offer));
     }
 
+    /// Says whether the edge of those pieces lacks the version that the device follows.
+    pub fn set_edge_lacks_file(&mut self, lacks_file: bool) {
+        self.edge_lacks_file = lacks_file;
+    }
+
     /// Call it when a download of `relation` is over, with its last `progress`. It may leave a question.
     pub fn follow_up(&mut self, disk: &mut dyn Storage, relation: RelationId, progress: Progress) {
         if let Some(subscription) = self.each.get_mut(&relation) {
@@ -313,7 +326,7 @@ impl Subscriptions {
         let subscription = self.each.get_mut(&relation).ok_or(DownloadError::Stale)?;
         let progress = subscription.receive_answer(disk, &mut self.holder, answer)?;
         if progress == Some(Progress::Done) {
-            self.keep_levels_in_use(disk);
+            self.end_download(disk, relation);
         }
         Ok(progress)
     }
@@ -331,8 +344,15 @@ impl Subscriptions {
         let subscription = current.ok_or(DownloadError::Stale)?;
         let progress = subscription.receive(disk, &mut self.holder, request, &bytes)?;
         if progress == Progress::Done {
-            self.keep_levels_in_use(disk);
+            self.end_download(disk, request.relation);
         }
         Ok(progress)
+    }
+
+    fn end_download(&mut self, disk: &mut dyn Storage, relation: RelationId) {
+        if let Some(subscription) = self.each.get_mut(&relation).filter(|_| !self.edge_lacks_file) {
+            subscription.take_up_limits(disk, &mut self.holder);
+        }
+        self.keep_levels_in_use(disk);
     }
 }

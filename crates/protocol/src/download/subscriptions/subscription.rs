@@ -44,8 +44,8 @@ use crate::{
 };
 
 pub(super) struct Subscription {
-    /// Defines what the download state fetches. While the archive has a `left_at`, the holder has
-    /// not it yet.
+    /// Defines what the download state fetches. The holder does not have it yet while the archive has
+    /// a `left_at`, or while its bounds are rounded to other limits.
     source: Arc<App>,
     /// Defines what the holder has.
     held: Arc<App>,
@@ -168,7 +168,7 @@ impl Subscription {
         if let Some(withdrawn) = &subscription.withdrawn {
             withdrawn.hide(holder, &subscription.held, relation);
         }
-        if is_replanned {
+        if is_replanned || subscription.awaits_bounds(followed) {
             subscription.follow(disk, holder, followed);
         }
         Ok(subscription)
@@ -211,15 +211,40 @@ impl Subscription {
             self.archive.left_at = left_at;
             self.start_over(disk);
         }
-        if self.archive.left_at.is_none() {
-            if !self.source.reads_alike(&self.held, relation) || !is_held {
-                let state = holder.state(relation).clone();
-                holder.hold_as(relation, &self.source);
-                holder.merge(relation, &state);
-            }
-            self.held = self.source.clone();
-            source::save(disk, relation, &self.held, BTreeMap::new());
+        if !self.awaits_bounds(&self.source) {
+            self.read_by_source(disk, holder);
         }
+    }
+
+    /// Whether `app` has the held edition, but limits that the held bounds were not rounded to.
+    fn awaits_bounds(&self, app: &App) -> bool {
+        let relation = self.archive.relation();
+        app.has_edition(self.held.edition(relation))
+            && !app.publishes_alike(&self.held, relation)
+            && *self.download_state.cursor() != Cursor::default()
+    }
+
+    /// Call it when a download is whole, and its edge had the file that the device follows.
+    pub fn take_up_limits(&mut self, disk: &mut dyn Storage, holder: &mut Holder) {
+        if !Arc::ptr_eq(&self.source, &self.held) {
+            self.read_by_source(disk, holder);
+        }
+    }
+
+    /// Reads the held state as its source defines it, unless that state is being replaced.
+    fn read_by_source(&mut self, disk: &mut dyn Storage, holder: &mut Holder) {
+        let relation = self.archive.relation();
+        if self.is_replacing() {
+            return;
+        }
+        let is_held = self.held.has_edition(self.source.edition(relation));
+        if !self.source.reads_alike(&self.held, relation) || !is_held {
+            let state = holder.state(relation).clone();
+            holder.hold_as(relation, &self.source);
+            holder.merge(relation, &state);
+        }
+        self.held = self.source.clone();
+        source::save(disk, relation, &self.held, BTreeMap::new());
     }
 
     /// Fetches the whole relation, but for the large values that the device has.
