@@ -16,6 +16,7 @@ mod claims;
 mod days;
 mod error;
 mod gaps;
+mod grants;
 mod homing;
 mod local_levels;
 mod losses;

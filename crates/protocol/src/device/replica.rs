@@ -2,15 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_flow::{
-    App, Changes, Claims, Holder, Key, Limits, RelationId, TallyKind, TallyOp, WriteCheck,
-};
+use driftwood_flow::{App, Changes, Claims, Holder, Key, RelationId, TallyOp};
 use driftwood_lattice::{Lattice, Level};
 
 use super::{
-    DeviceError, Stage, Status, WriteId, allowance, days::Clock, local_levels, losses::Losses,
-    own_levels::OwnLevel, record::DeviceRecord, salvage::note_subscription, tokens::SavedTokens,
-    unreflected::UnreflectedLedgers, writes::Writes,
+    DeviceError, Stage, Status, WriteId, allowance, days::Clock, grants, local_levels,
+    losses::Losses, own_levels::OwnLevel, record::DeviceRecord, salvage::note_subscription,
+    tokens::SavedTokens, unreflected::UnreflectedLedgers, writes::Writes,
 };
 use crate::{
     Caller, Cell, LedgerId, OpenError, Start, Storage, Update, WriterId,
@@ -32,6 +30,8 @@ pub struct Device {
     pub(super) tokens: SavedTokens,
     /// The next sync offers every waiting write, since the token or the SQL file may have changed.
     pub(super) retries_waiting: bool,
+    /// This game, and not only an earlier one, has heard that the cluster has another file.
+    pub(super) has_heard_file: bool,
     entropy: u128,
     changes: Vec<(RelationId, Changes)>,
 }
@@ -93,6 +93,7 @@ impl Device {
         Ok(Self {
             tokens: SavedTokens::open(disk, identity, &record.outbox)?,
             retries_waiting: true,
+            has_heard_file: grants::has_heard_file(disk, &app),
             app,
             identity: identity.clone(),
             record,
@@ -111,13 +112,21 @@ impl Device {
         disk: &mut dyn Storage,
         writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
     ) -> Result<WriteId, DeviceError> {
-        let (mut levels, mut checks) = (BTreeMap::new(), BTreeMap::new());
+        let (mut levels, mut grants) = (BTreeMap::new(), BTreeMap::new());
         let mut updates = Vec::new();
         for (tally, key, op) in writes {
             let name = || self.app[tally].name.clone();
-            let (kind, limits) = self.writable(tally, &key)?;
-            let check = checks.entry(tally).or_insert_with(|| self.write_check(tally));
-            if check.as_ref().is_some_and(|check| !check.allows(&key)) {
+            let kind =
+                self.app[tally].tally_kind().ok_or_else(|| DeviceError::NotATally(name()))?;
+            let grants = grants.entry(tally).or_insert_with(|| self.grants(tally));
+            if grants.is_empty() {
+                return Err(DeviceError::MayNotWrite(name()));
+            }
+            if !self.app[tally].accepts_key(&key) {
+                return Err(DeviceError::WrongKey(name()));
+            }
+            let limits = Vec::from_iter(grants.iter().filter_map(|it| it.limits_for(&key)));
+            if limits.is_empty() {
                 return Err(DeviceError::AgainstPolicy(name()));
             }
             let is_local = self.app[tally].is_local();
@@ -140,7 +149,7 @@ impl Device {
             let raised = Level::in_lane(lane, kind.combine().apply(level.lane(lane), amount));
             levels.insert((tally, key.clone()), level.joined(&raised));
             let update = Update { cell: Cell { tally, lane, key }, amount };
-            if !allowance::fits_alone(&self.app, &update, limits) {
+            if !limits.into_iter().any(|it| allowance::fits_alone(&self.app, &update, it)) {
                 return Err(DeviceError::OverLimit(name()));
             }
             updates.extend((!is_local).then_some(update));
@@ -288,27 +297,5 @@ impl Device {
         self.record.save(disk);
         self.tokens.sweep(disk, &self.record.outbox);
         self.changes.extend(self.subscriptions.holder_mut().step().changes);
-    }
-
-    /// The cluster's policies decide, unless only the game's file lets the role write `tally` at all.
-    pub(super) fn write_check(&self, tally: RelationId) -> Option<WriteCheck> {
-        let (Identity { role, claims, .. }, followed) =
-            (&self.identity, self.subscriptions.followed());
-        let app = if followed.may_write(role, tally).is_some() { followed } else { &self.app };
-        app.write_check(role, claims, tally)
-    }
-
-    fn writable(&self, tally: RelationId, key: &Key) -> Result<(TallyKind, Limits), DeviceError> {
-        let relation = &self.app[tally];
-        let name = || relation.name.clone();
-        let kind = relation.tally_kind().ok_or_else(|| DeviceError::NotATally(name()))?;
-        let limits = self.subscriptions.followed().may_write(&self.identity.role, tally);
-        let limits = limits.or_else(|| self.app.may_write(&self.identity.role, tally));
-        let limits = limits.ok_or_else(|| DeviceError::MayNotWrite(name()))?;
-        if relation.accepts_key(key) {
-            Ok((kind, limits))
-        } else {
-            Err(DeviceError::WrongKey(name()))
-        }
     }
 }

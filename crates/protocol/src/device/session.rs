@@ -521,6 +521,7 @@ impl Device {
         // What has gone back must be announced, even if a later piece was bad.
         self.advance_reset(disk, &fetched)?;
         received?;
+        self.note_file_heard(disk, reply);
         self.is_over(disk, session, reply)
     }
 

@@ -61,13 +61,12 @@ impl Device {
 
     /// Of the slices that were erased, keeps only what the writes that the present token allows will need.
     pub(super) fn keep_erased_lengths(&self, disk: &mut dyn Storage) {
-        let (apps, mut checks) = ([&*self.app, self.subscriptions.followed()], BTreeMap::new());
+        let mut grants = BTreeMap::new();
         let erased = self.subscriptions.erased_levels().iter().filter(|((tally, key), _)| {
-            apps.iter().any(|app| app.may_write(&self.identity.role, *tally).is_some())
-                && (checks.entry(*tally).or_insert_with(|| self.write_check(*tally)).as_ref())
-                    .is_none_or(|check| check.allows(key))
+            let grants = grants.entry(*tally).or_insert_with(|| self.grants(*tally));
+            grants.iter().any(|it| it.limits_for(key).is_some())
         });
-        set_lengths::keep(disk, apps, erased);
+        set_lengths::keep(disk, [&self.app, self.subscriptions.followed()], erased);
     }
 
     /// The levels that a check must claim now, if one is due, and the keys that it leaves out.

@@ -599,3 +599,26 @@ fn a_raised_second_cap_waits_for_counts_from_an_edge_that_has_it() {
     assert_eq!(listed_after(&mut phone, &mut cluster, 2), []);
     assert_eq!(listed_after(&mut phone, &mut cluster, 0), [Row::new([2.into()])]);
 }
+
+#[test]
+fn an_updated_game_saves_what_its_own_file_allows_until_an_edge_says_otherwise() {
+    let up_to = |last| {
+        let policy = "CREATE POLICY known ON impressions FOR INSERT TO phone WITH CHECK";
+        file("", "", &format!("{policy} (campaign <= {last});"))
+    };
+    let show = |phone: &mut Phone, campaign| phone.write("impressions", campaign, TallyOp::Add(1));
+    let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
+    cluster.apply(0, up_to(1));
+    phone.sync(&mut cluster, 0);
+    cluster.apply(0, up_to(2));
+    phone.update(up_to(2));
+    show(&mut phone, 2).unwrap();
+    assert!(matches!(show(&mut phone, 3), Err(DeviceError::AgainstPolicy(_))));
+    phone.drain(&mut cluster, 0);
+    assert_eq!(cluster.settled_count(2), 1);
+
+    cluster.apply(0, up_to(0));
+    phone.sync(&mut cluster, 0);
+    phone.update(up_to(2));
+    assert!(matches!(show(&mut phone, 2), Err(DeviceError::AgainstPolicy(_))));
+}

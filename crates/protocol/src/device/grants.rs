@@ -1,0 +1,53 @@
+//! Which SQL file says what a device may write.
+//!
+//! The cluster's does, as the device last heard it. But a game that has been updated since may have a later
+//! one. So until its first sync it saves what either file allows. Edges decline what the cluster forbids.
+
+use driftwood_flow::{App, Key, Limits, RelationId, WriteCheck};
+
+use super::{Device, Identity};
+use crate::{Storage, SyncReply, storage::Space, stored};
+
+/// One file's leave to write a tally.
+pub(super) struct Grant {
+    limits: Limits,
+    check: Option<WriteCheck>,
+}
+
+impl Grant {
+    /// `None` if a policy forbids `key`.
+    pub fn limits_for(&self, key: &Key) -> Option<Limits> {
+        self.check.as_ref().is_none_or(|check| check.allows(key)).then_some(self.limits)
+    }
+}
+
+impl Device {
+    /// A write to `tally` is saved if one of these allows it.
+    pub(super) fn grants(&self, tally: RelationId) -> Vec<Grant> {
+        let Identity { role, claims, .. } = &self.identity;
+        let grants = [self.subscriptions.followed(), &self.app].into_iter().filter_map(|app| {
+            let limits = app.may_write(role, tally)?;
+            Some(Grant { limits, check: app.write_check(role, claims, tally) })
+        });
+        grants.take(if self.has_heard_file { 1 } else { 2 }).collect()
+    }
+
+    /// Notes if `reply`, which has been taken in, shows that the cluster has another file than this game.
+    pub(super) fn note_file_heard(&mut self, disk: &mut dyn Storage, reply: &SyncReply) {
+        let is_edge_behind = reply.catching_up
+            || reply.version.as_ref().is_some_and(|it| it.id < self.followed_id());
+        let is_other = self.subscriptions.followed().digest() != self.app.digest();
+        if is_other && !is_edge_behind && !std::mem::replace(&mut self.has_heard_file, true) {
+            disk.put(&key(), &stored::encode(&self.app.digest()));
+        }
+    }
+}
+
+/// Whether the game that last heard the cluster's file was built with `app`.
+pub(super) fn has_heard_file(disk: &mut dyn Storage, app: &App) -> bool {
+    disk.get(&key()).is_some_and(|record| record == stored::encode(&app.digest()))
+}
+
+fn key() -> Vec<u8> {
+    Space::Device.key(&[b"game"])
+}
