@@ -296,7 +296,7 @@ impl Folder {
     }
 
     fn open(&self) -> Result<Store, StoreError> {
-        let mut store = Store::open(&self.path, self.options.clone())?;
+        let mut store = Store::open_reserving(&self.path, self.options.clone())?;
         store.limit_cache(CACHE_KIB)?;
         store.limit_log(LOG_KIB)?;
         store.limit_size(self.bytes_max)?;

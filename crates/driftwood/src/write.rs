@@ -89,8 +89,13 @@ impl Device {
             |write: &Write| Ok((self.relation(write.tally)?, write.key.clone(), write.op));
         let writes = writes.iter().map(resolve).collect::<Result<Vec<_>, Error>>()?;
         let commit = Commit::Now(Term::Provisional);
-        let save =
+        let try_to_save =
             || self.transact_with(commit, |core, disk| core.write(disk, writes.iter().cloned()));
+        // A failed commit has the log folded in, which may be all the room that it needed.
+        let save = || match try_to_save() {
+            Err(Error::Store(StoreError::Full)) => try_to_save(),
+            saved => saved,
+        };
         match save() {
             // A download can be fetched again, so it must not take the room of a write.
             Err(Error::Store(StoreError::Full)) if self.state().core()?.has_partial_downloads() => {

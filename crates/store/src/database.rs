@@ -411,6 +411,11 @@ impl Database {
         Ok(self.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
     }
 
+    /// Its size, with the open transaction.
+    pub(crate) fn bytes(&self) -> Result<u64, StoreError> {
+        Ok(u64::from(self.number("PRAGMA page_count")?) * PAGE_BYTES)
+    }
+
     pub(crate) fn log_bytes(&self) -> u64 {
         let log =
             self.connection.path().and_then(|path| std::fs::metadata(format!("{path}-wal")).ok());

@@ -12,6 +12,7 @@ mod log;
 mod manifest;
 mod pages;
 mod redo;
+mod room;
 mod salvage;
 mod seat;
 mod snapshot;

@@ -20,6 +20,7 @@ use crate::database::{Database, Visit};
 use crate::lock::{self, LockedFile};
 use crate::manifest::{Manifest, is_reserved};
 use crate::redo::RedoLog;
+use crate::room::Room;
 use crate::version::refuse_newer;
 use crate::witness::{self, HEAD_KEY, Head, Term, Witness, WitnessFlaw};
 use crate::{Held, Seat, StoreError, folder, log};
@@ -48,6 +49,7 @@ const PREFIX_KEYS_MAX: usize = 1000;
 /// ```
 pub struct Store {
     database: Database,
+    room: Option<Room>,
     /// The id of the database's last commit.
     database_head: Option<u128>,
     redo: RedoLog,
@@ -100,7 +102,15 @@ impl Store {
         Self::open_for(None, folder, options)
     }
 
-    /// The same. An edge gives its `seat`, which has one witness whichever folder it runs on.
+    /// The same, for a disk that is often full. A commit fails unless the database has room for it, and not
+    /// only the log. So one that deletes something still fits afterwards.
+    pub fn open_reserving(folder: &Path, options: Options) -> Result<Self, StoreError> {
+        let mut store = Self::open(folder, options)?;
+        store.room = Some(Room::open(folder)?);
+        Ok(store)
+    }
+
+    /// As [`Self::open`]. An edge gives its `seat`, which has one witness whichever folder it runs on.
     pub fn open_for(
         seat: Option<Seat>,
         folder: &Path,
@@ -133,6 +143,7 @@ impl Store {
         let (logged, is_busy, vouched) = (replay.writes, false, false);
         let mut store = Self {
             database,
+            room: None,
             database_head,
             redo,
             is_redo_declared: false,
@@ -295,7 +306,11 @@ impl Store {
         self.database.set_manifest(Manifest { head: head.id, number, has_redo_log, ..last })?;
         let has_shrunk = self.database.shrink()?;
         self.redo.suspend();
-        self.database.commit().inspect_err(|error| {
+        let committed = match &self.room {
+            Some(room) => room.commit(&self.database),
+            None => self.database.commit(),
+        };
+        committed.inspect_err(|error| {
             // If only its fsync failed, the commit is whole in the log, where the next start would find it.
             if !matches!(error, StoreError::Full) {
                 _ = self.database.roll_back().and_then(|()| self.database.empty_log());
