@@ -2,6 +2,10 @@
 //!
 //! A device stays with an edge while it works: that edge keeps its ledger, and can send it the
 //! smallest downloads. After a failure, [`Failover`] picks among those that have not asked for a pause.
+//!
+//! A link that drops is no failure of the edge. And a download whose pieces come from several edges
+//! must fetch all its counts again, so one that moved at each drop would never end. After a drop
+//! the device therefore leaves its edge only if that fails again when another has just answered.
 
 use std::time::{Duration, Instant};
 
@@ -14,6 +18,9 @@ use crate::Error;
 /// No edge may send a device away for longer.
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(10 * 60);
 
+/// After so many drops another edge gets its turn, in case only the path to this one is bad.
+const DROPS_MAX: u32 = 64;
+
 #[derive(Default)]
 pub(super) struct Edges {
     edges: Vec<Edge>,
@@ -24,6 +31,24 @@ pub(super) struct Edges {
     failover: Failover<String>,
     /// The next sync begins here. One lost packet must not move a device from its nearest edge for good.
     second_chance: Option<String>,
+    stay: Option<Stay>,
+}
+
+/// The edge at which a sync was getting further when the link dropped.
+struct Stay {
+    url: String,
+    drops: u32,
+    link: Link,
+}
+
+/// What is known of the link since it last dropped.
+#[derive(Clone, Copy, PartialEq)]
+enum Link {
+    Untried,
+    /// The edge has failed since, but so may any other.
+    MayBeDown,
+    /// Another edge has then answered.
+    Up,
 }
 
 struct Edge {
@@ -46,7 +71,7 @@ impl Edges {
         self.configured =
             urls.map(|url| checked_url(url).map(Into::into)).collect::<Result<_, _>>()?;
         self.edges.clear();
-        self.second_chance = None;
+        (self.second_chance, self.stay) = (None, None);
         self.rebuild();
         Ok(())
     }
@@ -75,6 +100,7 @@ impl Edges {
         let edges = Vec::from_iter(urls.filter(|url| !retired.contains(url)).map(edge));
         let in_use = self.edges.get(self.current).map(|edge| &edge.url);
         self.current = edges.iter().position(|edge| Some(&edge.url) == in_use).unwrap_or(0);
+        self.stay.take_if(|stay| edges.iter().all(|edge| edge.url != stay.url));
         self.edges = edges;
     }
 
@@ -87,6 +113,43 @@ impl Edges {
 
     pub(super) fn finish_sync(&mut self, url: &str) {
         self.failover.finish(url.into());
+    }
+
+    /// An attempt at `url` has broken off, after it got further there. The next is made at the same edge.
+    pub(super) fn note_drop(&mut self, url: &str) {
+        let drops = self.stay.take().filter(|it| it.url == url).map_or(0, |it| it.drops) + 1;
+        match drops < DROPS_MAX {
+            true => self.stay = Some(Stay { url: url.into(), drops, link: Link::Untried }),
+            false => self.leave(url, Reached::Nothing, None),
+        }
+    }
+
+    /// Leaves the edge at `url`, which is unavailable. Says whether it was tried only because of a drop.
+    pub(super) fn note_failure(&mut self, url: &str, retry_after: Option<Duration>) -> bool {
+        self.leave(url, Reached::Nothing, retry_after);
+        let Some(stay) = self.stay.take_if(|it| it.url == url) else { return false };
+        let link = stay.link;
+        let is_to_blame = link == Link::Up || retry_after.is_some();
+        self.stay = (!is_to_blame).then_some(Stay { link: Link::MayBeDown, ..stay });
+        link != Link::MayBeDown
+    }
+
+    /// The edge to which a sync that was cut off is to come back, if there is one.
+    pub(super) fn staying_at(&self) -> Option<String> {
+        self.stay.as_ref().map(|it| it.url.clone())
+    }
+
+    /// Another edge has answered, so that one is tried once more.
+    pub(super) fn note_link_is_up(&mut self) {
+        if let Some(stay) = self.stay.take() {
+            self.current = self.place_of(&stay.url).unwrap_or(self.current);
+            self.stay = Some(Stay { link: Link::Up, ..stay });
+        }
+    }
+
+    /// An attempt has come to its end, or was refused.
+    pub(super) fn end_stay(&mut self) {
+        self.stay = None;
     }
 
     /// The edge at `url` was left after only a short wait.
@@ -163,6 +226,24 @@ pub(super) fn checked_url(url: &str) -> Result<&str, Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn after_a_drop_an_edge_is_left_only_if_it_fails_when_another_has_answered() {
+        let [a, b] = ["https://a", "https://b"];
+        let mut edges = Edges::new(vec![a.into(), b.into()]).unwrap();
+        let next = |edges: &Edges| (edges.current().unwrap().0, edges.staying_at());
+        edges.note_drop(a);
+        assert_eq!(next(&edges), (a.into(), Some(a.into())));
+        [a, b, a].into_iter().for_each(|url| _ = edges.note_failure(url, None));
+        assert_eq!(next(&edges), (b.into(), Some(a.into())));
+        edges.note_link_is_up();
+        assert_eq!(next(&edges), (a.into(), Some(a.into())));
+        edges.note_failure(a, None);
+        assert_eq!(next(&edges), (b.into(), None));
+
+        (0..DROPS_MAX).for_each(|_| edges.note_drop(b));
+        assert_eq!(next(&edges), (a.into(), None));
+    }
 
     #[test]
     fn an_edge_that_asks_for_time_is_left_alone_for_that_long() {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use driftwood_dial::{Backoff, Reached};
 use driftwood_protocol::device::{Outcome, Session};
-use driftwood_protocol::{Coverage, Remnant, Storage};
+use driftwood_protocol::{Coverage, Remnant, Storage, SyncRequest};
 use driftwood_store::Term;
 
 use super::connection::{Answer, Connection, Settings};
@@ -36,6 +36,9 @@ const SUSPENSIONS_MAX: u32 = 3;
 /// One edge's refusal may be its own fault, as with a wrong clock. After this many, a sync tries one
 /// edge more, so that an expired token does not cost a round of the whole cluster.
 const REFUSALS_BELIEVED: usize = 2;
+
+/// Once a sync has had to give up so many interrupted sessions, answers to questions no longer prolong it.
+const SESSIONS_GIVEN_UP_MAX: u32 = 3;
 
 /// How a sync ended, if any edge served it.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
@@ -111,8 +114,8 @@ pub(crate) struct Network {
     pub(super) shuns_packs: AtomicBool,
     /// What has arrived of the last reply that was cut.
     remnant: Mutex<Remnant>,
-    /// Held for an attempt: two at once would only fetch the same pieces twice.
-    turn: Mutex<()>,
+    /// Held for an attempt: two at once would only fetch the same pieces twice. It counts the attempts.
+    turn: Mutex<u64>,
 }
 
 pub(super) struct Run<'a> {
@@ -131,6 +134,18 @@ pub(super) struct Run<'a> {
     has_asked_for_views: bool,
     /// The edges that have left writes waiting.
     decliners: Vec<String>,
+    interrupted: Option<Interrupted>,
+    sessions_given_up: u32,
+    /// This attempt's last request had only a question or a check, and got no whole reply.
+    may_ask_again: bool,
+}
+
+/// A session whose link dropped in a question or a check. Those are many requests, of which only the
+/// session knows how far they have come. So it goes on, at the same edge, unless another has come between.
+struct Interrupted {
+    session: Session,
+    edge: String,
+    turn: u64,
 }
 
 impl Network {
@@ -224,6 +239,9 @@ impl<'a> Run<'a> {
             remnant_bytes: 0,
             has_asked_for_views: false,
             decliners: Vec::new(),
+            interrupted: None,
+            sessions_given_up: 0,
+            may_ask_again: false,
         }
     }
 
@@ -235,7 +253,7 @@ impl<'a> Run<'a> {
         let (mut refusers, mut refusal) = (Vec::new(), None);
         let is_second_chance = lock(edges).begin_sync();
         loop {
-            let (edge, asked) = lock(edges).current()?;
+            let (mut edge, asked) = lock(edges).current()?;
             let wait = if self.attempts == 0 { asked } else { asked.max(backoff.next_wait()) };
             let has_time = wait <= retry.patience.saturating_sub(started.elapsed());
             if !has_time || !self.signal.sleep(wait, Call::Stop) {
@@ -249,11 +267,22 @@ impl<'a> Run<'a> {
                     refusal.or(failure).unwrap_or(Error::Unavailable { edge, cause, retry_after });
                 return served.map(|(edge, outcome)| self.report(edge, outcome)).ok_or(failure);
             }
+            let staying_at = lock(edges).staying_at();
+            if let Some(staying_at) = staying_at.filter(|it| *it != edge) {
+                if let Err(error) = self.try_link(&edge) {
+                    failure = Some(error);
+                    continue;
+                }
+                (edge, (started, backoff)) = (staying_at, afresh());
+            }
             let is_last_chance = refusers.len() >= REFUSALS_BELIEVED;
             let outcome = match self.attempts {
                 0 => self.first_attempt(&edge, is_second_chance),
                 _ => self.attempt(&edge, None),
             };
+            if !matches!(outcome, Err(Error::Unavailable { .. })) {
+                lock(edges).end_stay();
+            }
             match outcome {
                 Ok(outcome)
                     if outcome.settled
@@ -275,10 +304,9 @@ impl<'a> Run<'a> {
                     served = Some((edge, outcome));
                 }
                 Err(error @ Error::Unavailable { retry_after, .. }) => {
-                    tracing::debug!(%error, "trying another edge");
-                    lock(edges).leave(&edge, Reached::Nothing, retry_after);
+                    tracing::debug!(%error, "trying again");
                     failure = Some(error);
-                    if self.has_advanced {
+                    if self.note_unavailable(&edge, retry_after) {
                         (started, backoff) = afresh();
                     }
                 }
@@ -293,6 +321,36 @@ impl<'a> Run<'a> {
             let is_believed = is_last_chance && served.is_none() && !self.has_advanced;
             if let Some(error) = refusal.take_if(|_| is_believed || !has_another) {
                 return Err(error);
+            }
+        }
+    }
+
+    /// Chooses where to go on after an attempt at `edge` has failed. Says whether patience begins anew.
+    fn note_unavailable(&self, edge: &str, retry_after: Option<Duration>) -> bool {
+        let mut edges = lock(&self.device.network().edges);
+        // An edge that lacks edits sends the same removals in every attempt.
+        let can_go_on = self.reached == Reached::Views || self.interrupted.is_some();
+        if self.has_advanced && can_go_on && retry_after.is_none() {
+            edges.note_drop(edge);
+            return true;
+        }
+        // To wait for an edge that has died must not take the time of the others.
+        edges.note_failure(edge, retry_after) || self.has_advanced
+    }
+
+    /// Asks `edge` for something small, only to learn whether the link is back.
+    fn try_link(&mut self, edge: &str) -> Result<(), Error> {
+        let Network { edges, settings, .. } = self.device.network();
+        let (token, bytes_down) = (self.device.state().token.text.clone(), self.meter.bytes_down());
+        self.attempts += 1;
+        match Connection::new(edge, settings, &self.meter).ask_for_edges(&token) {
+            Err(error) if self.meter.bytes_down() == bytes_down => {
+                lock(edges).leave(edge, Reached::Nothing, None);
+                Err(error)
+            }
+            _ => {
+                lock(edges).note_link_is_up();
+                Ok(())
             }
         }
     }
@@ -320,7 +378,8 @@ impl<'a> Run<'a> {
 
     fn attempt(&mut self, edge: &str, connect_within: Option<Duration>) -> Result<Outcome, Error> {
         let (device, network) = (self.device, self.device.network());
-        let _turn = lock(&network.turn);
+        let mut turn = lock(&network.turn);
+        *turn += 1;
         (self.attempts, self.has_advanced) = (self.attempts + 1, false);
         self.reached = Reached::Nothing;
         let connection = Connection::new(edge, &network.settings, &self.meter);
@@ -330,13 +389,24 @@ impl<'a> Run<'a> {
         if SystemTime::UNIX_EPOCH.elapsed().is_err() {
             return Err(connection.unavailable("this device's clock is before 1970; set it right"));
         }
-        let session = device.state().core()?.begin_sync();
-        let outcome = self.converse(&connection, session, Commit::Now(Term::Lasting));
+        let mut session = match self.interrupted.take() {
+            Some(it) if it.edge == edge && it.turn + 1 == *turn => it.session,
+            other => {
+                self.sessions_given_up += u32::from(other.is_some());
+                device.state().core()?.begin_sync()
+            }
+        };
+        let had_small_pieces = network.is_dropping.load(Relaxed);
+        let outcome = self.converse(&connection, &mut session, Commit::Now(Term::Lasting));
+        // A session that was planned in large requests might never get one through.
+        if std::mem::take(&mut self.may_ask_again) && had_small_pieces {
+            self.interrupted = Some(Interrupted { session, edge: edge.into(), turn: *turn });
+        }
         // In each case the caller hears of the first failure.
         if let Err(Error::Store(StoreError::Full)) = outcome {
             // The views must wait, but the writes need not.
-            let session = device.state().core()?.begin_sync().without_downloads();
-            if let Err(error) = self.converse(&connection, session, Commit::WhenThereIsRoom) {
+            let mut session = device.state().core()?.begin_sync().without_downloads();
+            if let Err(error) = self.converse(&connection, &mut session, Commit::WhenThereIsRoom) {
                 tracing::debug!(%error, "cannot upload either");
                 // Or the next sync would begin here again.
                 lock(&network.edges).leave(edge, Reached::Nothing, error.retry_after());
@@ -361,7 +431,7 @@ impl<'a> Run<'a> {
         self.has_asked_for_views = true;
         let session = self.device.state().core().map(|core| core.begin_download());
         let commit = Commit::Now(Term::Lasting);
-        if let Err(error) = session.and_then(|it| self.converse(connection, it, commit)) {
+        if let Err(error) = session.and_then(|mut it| self.converse(connection, &mut it, commit)) {
             tracing::debug!(%error, "cannot download either");
         }
     }
@@ -380,7 +450,7 @@ impl<'a> Run<'a> {
     fn converse(
         &mut self,
         connection: &Connection,
-        session: Session,
+        session: &mut Session,
         commit: Commit,
     ) -> Result<Outcome, Error> {
         let outcome = self.play(connection, session, commit);
@@ -396,12 +466,12 @@ impl<'a> Run<'a> {
     fn play(
         &mut self,
         connection: &Connection,
-        session: Session,
+        session: &mut Session,
         commit: Commit,
     ) -> Result<Outcome, Error> {
         let Network { is_dropping, shuns_packs, remnant, .. } = self.device.network();
-        let session = if shuns_packs.load(Relaxed) { session } else { session.with_packs() };
-        let mut session = session.with_small_pieces(is_dropping.load(Relaxed));
+        let sized = session.clone().with_small_pieces(is_dropping.load(Relaxed));
+        *session = if shuns_packs.load(Relaxed) { sized } else { sized.with_packs() };
         loop {
             if let Some(outcome) = session.outcome() {
                 is_dropping.store(false, Relaxed);
@@ -413,10 +483,10 @@ impl<'a> Run<'a> {
             if self.signal.is_stopped() {
                 return Err(connection.stopped());
             }
-            self.tell_progress(connection, &session);
-            match Transfer::begin(self, connection, &mut session) {
+            self.tell_progress(connection, session);
+            match Transfer::begin(self, connection, session) {
                 Some(transfer) => transfer.finish()?,
-                None => self.exchange(connection, &mut session, commit)?,
+                None => self.exchange(connection, session, commit)?,
             }
         }
     }
@@ -445,10 +515,23 @@ impl<'a> Run<'a> {
             *session = session.clone().with_small_pieces(true);
             return Ok(());
         }
-        match answer? {
+        let SyncRequest { uploads, downloads, check, relay, .. } = &exchange.request;
+        let only_asks = uploads.is_empty()
+            && downloads.is_empty()
+            && (check.is_some() || !relay.question.is_empty());
+        let answer = match answer {
+            Err(error @ Error::Unavailable { .. }) | Ok(Answer::Cut(_, error)) if only_asks => {
+                device.network().is_dropping.store(true, Relaxed);
+                self.may_ask_again = true;
+                return Err(error);
+            }
+            answer => answer?,
+        };
+        let (Answer::Whole(reply) | Answer::Cut(reply, _)) = &answer;
+        let has_views = !reply.catching_up && reply.relay.coverage == Coverage::Whole;
+        self.reached = if has_views { Reached::Views } else { Reached::Answer };
+        match answer {
             Answer::Whole(reply) => {
-                let has_views = !reply.catching_up && reply.relay.coverage == Coverage::Whole;
-                self.reached = if has_views { Reached::Views } else { Reached::Answer };
                 let safe_before = device.status()?.safe;
                 let received = device.transact_with(commit, |core, disk| {
                     core.receive(now_ms(), disk, session, &exchange, &reply)
@@ -459,7 +542,8 @@ impl<'a> Run<'a> {
                 let has_uploaded = session.unsent() > 0 && device.status()?.safe > safe_before;
                 let piece_bytes: usize = reply.pieces.iter().map(|piece| piece.len()).sum();
                 let has_downloaded = piece_bytes >= LARGE_REPLY_BYTES && session.fetch().is_none();
-                self.has_advanced |= has_uploaded || has_downloaded;
+                let is_answered = only_asks && self.sessions_given_up < SESSIONS_GIVEN_UP_MAX;
+                self.has_advanced |= has_uploaded || has_downloaded || is_answered;
                 if has_downloaded {
                     self.remnant_bytes = 0;
                 }
@@ -471,7 +555,11 @@ impl<'a> Run<'a> {
                     (self.has_advanced, self.remnant_bytes) = (true, remnant.bytes());
                 }
                 let received = device.transact_with(commit, |core, disk| {
-                    core.receive_head(now_ms(), disk, session.clone(), &exchange, &head)
+                    let staged_bytes = core.partial_download_bytes();
+                    core.receive_head(now_ms(), disk, session.clone(), &exchange, &head)?;
+                    self.has_advanced |=
+                        core.partial_download_bytes() >= staged_bytes + LARGE_REPLY_BYTES as u64;
+                    Ok(())
                 });
                 self.blame_edge(connection, received).and(Err(error))
             }

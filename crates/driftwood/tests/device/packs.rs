@@ -1,9 +1,9 @@
 //! Large downloads: from a cache or an edge, over links that drop.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use driftwood::{Config, Device, Error, Retry, Stage, SyncReport, Value, Write};
@@ -414,4 +414,37 @@ fn a_large_upload_ends_on_a_link_that_drops() {
     let play = |_| Write::add("plays", rng.random::<i64>(), 1);
     phone.write(&Vec::from_iter((0..20_000).map(play))).unwrap();
     assert!(phone.sync().unwrap().safe);
+}
+
+#[test]
+fn a_download_goes_on_at_its_edge_when_the_link_is_back() {
+    let cluster = with_songs(3);
+    let link = Arc::new(Mutex::new((0, Instant::now())));
+    let relays = [0, 1, 2].map(|seat| {
+        let (link, bytes_down) = (link.clone(), Arc::new(AtomicUsize::new(0)));
+        let counted = bytes_down.clone();
+        let through_tunnels = move |chunk: &mut Chunk| {
+            let (bytes_since_drop, back_at) = &mut *link.lock().unwrap();
+            if Instant::now() < *back_at {
+                chunk.bytes.clear();
+                return false;
+            }
+            counted.fetch_add(chunk.bytes.len(), SeqCst);
+            *bytes_since_drop += chunk.bytes.len() as u64;
+            if *bytes_since_drop > ALL_BYTES * 2 / 5 {
+                // Longer than a pack is waited for.
+                (*bytes_since_drop, *back_at) = (0, Instant::now() + Duration::from_secs(3));
+            }
+            true
+        };
+        (Relay::meddling(&cluster.url(seat), through_tunnels), bytes_down)
+    });
+    let phone = listener(&cluster, "on-a-train", |config| {
+        config.edges = relays.iter().map(|(relay, _)| relay.url.clone()).collect();
+        config.retry.patience = LIMIT;
+    });
+    let report = phone.sync().unwrap();
+    assert_has_songs(&phone, &report);
+    assert_eq!(report.edge, relays[0].0.url);
+    assert!(relays[1..].iter().all(|(_, bytes)| bytes.load(SeqCst) < 32 << 10));
 }

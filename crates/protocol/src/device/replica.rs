@@ -223,6 +223,11 @@ impl Device {
         self.subscriptions.has_staged()
     }
 
+    /// How large those parts are.
+    pub fn partial_download_bytes(&self) -> u64 {
+        self.subscriptions.staged_bytes()
+    }
+
     /// Gives up those parts, to make room.
     pub fn drop_partial_downloads(&mut self, disk: &mut dyn Storage) {
         self.subscriptions.drop_staged(disk);

@@ -49,7 +49,7 @@ pub(super) struct Archive {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Extent {
     pieces: u32,
-    bytes: u64,
+    pub bytes: u64,
 }
 
 impl Archive {

@@ -236,6 +236,11 @@ impl Subscriptions {
         self.each.values().any(Subscription::has_staged)
     }
 
+    /// How large those pieces are.
+    pub fn staged_bytes(&self) -> u64 {
+        self.each.values().map(Subscription::staged_bytes).fold(0, u64::saturating_add)
+    }
+
     /// Drops those pieces. Their downloads start again.
     pub fn drop_staged(&mut self, disk: &mut dyn Storage) {
         self.each.values_mut().filter(|it| it.has_staged()).for_each(|it| it.start_over(disk));

@@ -596,11 +596,15 @@ impl Subscription {
         self.archive.unstage(disk);
     }
 
-    /// Gives up the download that is under way.
     pub fn has_staged(&self) -> bool {
         !self.archive.staged().is_empty()
     }
 
+    pub fn staged_bytes(&self) -> u64 {
+        self.archive.staged.bytes
+    }
+
+    /// Gives up the download that is under way.
     pub fn start_over(&mut self, disk: &mut dyn Storage) {
         self.download_state.start_over();
         self.asking.open = None;
