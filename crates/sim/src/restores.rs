@@ -69,7 +69,11 @@ impl World {
         let (mut salvage, mut scratch) = (Salvage::default(), MemoryStorage::default());
         snapshots.iter_mut().try_for_each(|snapshot| salvage.add(snapshot, &mut scratch))?;
         salvage.charter.restoration = 1;
+        for (ledger, snapshot) in self.layout.ledgers().zip(&*snapshots) {
+            salvage.count(ledger, self.mix.tuning, &mut snapshot.clone())?;
+        }
         salvage.prepare(&mut scratch, &mut disk);
+        salvage.add_totals(edge, self.mix.tuning, &mut disk);
         for ledger in self.layout.ledgers_of(edge) {
             copy_ledger(ledger, &mut snapshots[usize::from(ledger.0)], &mut disk);
             salvage.add_batches(ledger, &mut disk);
@@ -77,6 +81,7 @@ impl World {
         self.record.is_restored = true;
         _ = disk.commit();
         self.swap_disk(edge, disk.backup());
+        self.node(edge).file.restoration = 1;
         self.node(edge).stopped = 0;
         self.node(edge).safe_edits.clear();
         self.wake(edge, 0);

@@ -48,6 +48,13 @@ pub struct Options {
     json: bool,
 }
 
+impl Options {
+    /// For a command that has only a cluster's folder to give.
+    pub fn of(cluster: Option<PathBuf>) -> Self {
+        Self { cluster, timeout: None, json: false }
+    }
+}
+
 /// One run of such a command.
 pub struct Change {
     pub folder: ClusterFolder,
@@ -67,7 +74,7 @@ pub struct Change {
 }
 
 impl Change {
-    /// Opens the folder, and brings it up to what the edges know.
+    /// Opens the folder, and brings it up to what the edges know. It tells them nothing.
     pub fn open(options: &Options) -> Result<Self> {
         let folder = super::open_folder(options.cluster.as_deref())?;
         let profile = folder.administrator().context("this needs the cluster's authority/")?;
@@ -99,13 +106,12 @@ impl Change {
     }
 
     /// `restore --all` names itself in `cluster.toml`, and an edge that started from that file
-    /// would stop all those that still run on their own disks.
+    /// could not link with those that still run on their own disks.
     fn check_restore_was_used(&mut self, edges: &[EdgeId]) -> Result<()> {
-        let answers =
-            self.ask(edges.iter().copied(), |client| client.amend(&Charter::default()))?;
-        let is_earlier = |it: &Testimony| it.charter.restoration < self.charter.restoration;
-        let earlier = answers.iter().filter(|(_, it)| it.is_caught_up && is_earlier(it));
-        let earlier = Vec::from_iter(earlier.map(|&(edge, _)| edge));
+        let mut answers = self.post(&Charter::default(), edges.iter().copied(), |it| it)?;
+        answers
+            .retain(|(_, it)| it.is_caught_up && it.charter.restoration < self.charter.restoration);
+        let earlier = Vec::from_iter(answers.iter().map(|&(edge, _)| edge));
         if earlier.is_empty() {
             return Ok(());
         }
@@ -119,9 +125,10 @@ impl Change {
         self.say(
             "No edge runs on what was last restored, so cluster.toml no longer names that restore.",
         );
-        self.folder.forget_restoration()?;
-        self.charter.restoration = 0;
-        self.exchange(&self.within_rights(&self.charter), earlier).map(drop)
+        self.charter = Charter::join_all(answers.iter().map(|(_, it)| &it.charter));
+        self.folder.go_back_to(&self.charter)?;
+        self.profile = self.folder.administrator()?;
+        Ok(())
     }
 
     /// Takes the cluster to `goal`. `on_progress` is told what it waits for.
@@ -209,7 +216,8 @@ impl Change {
                 .any(|ca| is_endorsed(ca, subject.as_bytes(), proof))
         };
         let vetted = self.charter.vet(charter, is_good);
-        let is_suspect = self.charter.joined(&vetted).lacks_keys_of(charter);
+        let is_suspect = charter.restoration >= self.charter.restoration
+            && self.charter.joined(&vetted).lacks_keys_of(charter);
         let mut suspects = self.suspects.lock().unwrap_or_else(PoisonError::into_inner);
         if !is_suspect {
             suspects.remove(&edge);
@@ -239,8 +247,7 @@ impl Change {
     /// Takes in what some edges know, and says whether one of them has caught up.
     pub fn hear_some(&mut self) -> Result<bool> {
         for some in Vec::from_iter(self.charter.layout.edges()).chunks(THREADS) {
-            let answers =
-                self.exchange(&self.within_rights(&self.charter), some.iter().copied())?;
+            let answers = self.exchange(&Charter::default(), some.iter().copied())?;
             if answers.iter().any(|it| it.is_caught_up) {
                 return Ok(true);
             }

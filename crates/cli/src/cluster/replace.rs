@@ -5,7 +5,8 @@
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_client::Client;
 use driftwood_edge::cluster::Addresses;
-use driftwood_protocol::{Charter, EdgeId, Election, LedgerCopy, MemberRecord};
+use driftwood_lattice::Lattice;
+use driftwood_protocol::{EdgeId, Election, LedgerCopy, MemberRecord};
 use serde_json::json;
 
 use super::{
@@ -39,13 +40,13 @@ pub fn run(options: &Options) -> Result<()> {
         change.forget(&note);
     }
     let member = change.recall(&note, || successor(&change, options))?;
-    let roster = [(edge, member.clone())].into_iter().collect();
-    change.learn(&Charter { roster, ..Charter::default() })?;
+    let mut charter = change.charter.clone();
+    charter.roster.raise(edge, &member);
     if member.is_reserved() {
         // The new machine may be the first to tell the others, and has only cluster.toml to show.
-        let endorsements = change.folder.endorse_charter(&change.charter)?.into();
-        change.learn(&Charter { endorsements, ..Charter::default() })?;
+        charter.endorsements.merge(&change.folder.endorse_charter(&charter)?.into());
     }
+    change.learn(&charter)?;
     let layout = change.charter.layout.clone();
     let mates = layout.ledgers_of(edge).flat_map(|ledger| layout.keepers(ledger));
     change.amend(mates.chain(Election::electors(&layout)).copied())?;
@@ -75,7 +76,7 @@ fn may_carry_on(
     let answers = change.offer(&change.charter.clone(), change.charter.layout.clone().edges())?;
     let is_elsewhere = |it: &Addresses| it.member(noted.tenure) != *noted;
     if options.addresses.as_ref().is_some_and(is_elsewhere)
-        || change.charter.roster.tenure(edge) > noted.tenure
+        || change.charter.roster.tenure(edge) != noted.tenure
     {
         return Ok(false);
     }
@@ -103,15 +104,29 @@ fn successor(change: &Change, options: &Options) -> Result<MemberRecord> {
     let (edge, file) = (EdgeId(options.edge), change.folder.file());
     let present = file.edges.get(usize::from(edge.0)).filter(|_| !file.ledgers.is_retired(edge));
     let present = present.with_context(|| format!("the cluster has no edge {edge}"))?;
-    ensure!(
-        options.force || change.ask([edge], Client::status)?.is_empty(),
-        "edge {edge} still answers. To move it and lose nothing, use `cluster grow` and then \
-         `cluster retire`; or add --force"
-    );
+    if !options.force {
+        check_is_lost(change, edge)?;
+    }
     let addresses = options.addresses.as_ref().unwrap_or(present);
     let others = file.ledgers.edges().filter(|&other| other != edge);
     address::check_distinct(others.map(|it| &file.edges[usize::from(it.0)]).chain([addresses]))?;
     Ok(addresses.member(change.charter.roster.next_tenure(edge, rand::random())))
+}
+
+/// Silence says something of an edge only if another answers.
+fn check_is_lost(change: &Change, edge: EdgeId) -> Result<()> {
+    let answers = change.ask(change.charter.layout.edges(), Client::status)?;
+    ensure!(
+        answers.iter().all(|&(other, _)| other != edge),
+        "edge {edge} still answers. To move it and lose nothing, use `cluster grow` and then \
+         `cluster retire`; or add --force"
+    );
+    ensure!(
+        !answers.is_empty(),
+        "no edge answers, so edge {edge} may be well, and only out of this machine's reach. Nothing \
+         was changed. If it is really lost, add --force"
+    );
+    Ok(())
 }
 
 /// What the new machine has yet to do.

@@ -73,7 +73,7 @@ impl RotateOptions {
 
 fn rotate_token_key(change: &mut Change) -> Result<String> {
     let key = change.folder.begin_rotation(Rotation::TokenKey)?;
-    decide(change, |charter| charter.keys.add_token_key(&key.name))?;
+    decide(change, |charter| charter.add_token_key(&key.name))?;
     tell_all(change, |_, _| Ok(None))?;
     ensure!(change.charter.keys.token_keys().any(|it| it == key.name), OVERTAKEN);
     change.folder.switch_token_key(&key)?;

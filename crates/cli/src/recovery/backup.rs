@@ -24,7 +24,12 @@ use super::{
     Site,
     manifest::{Manifest, Receipt, Snapshot, now_ms},
 };
-use crate::{answer::Answer, operator::status::survey, text::counted};
+use crate::{
+    answer::Answer,
+    cluster::change::{self, Change},
+    operator::status::survey,
+    text::counted,
+};
 
 const EDGES_AT_ONCE: usize = 8;
 /// Marks a folder as one that this command began, and is locked while the command writes there.
@@ -79,6 +84,10 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
     let snapshots = Vec::from_iter(kept.into_iter().chain(taken?).map(|it| it.snapshot));
     ensure!(client.charter()?.era() == era, "the cluster changed meanwhile; try again");
 
+    if charter.restoration < folder.file().charter().restoration {
+        // That takes a restore on which no edge runs out of the folder, or says why it cannot.
+        folder = Change::open(&change::Options::of(site.cluster.clone()))?.folder;
+    }
     folder.record(
         &folder
             .file()

@@ -6,8 +6,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
-use driftwood_protocol::Layout;
+use anyhow::{Context, Result, bail, ensure};
+use driftwood_protocol::{Layout, LedgerId};
 use driftwood_store::SNAPSHOT_FILE;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
@@ -65,7 +65,19 @@ impl Manifest {
     pub fn load(backup: &Path) -> Result<Self> {
         let text = fs::read(backup.join(FILE_NAME));
         let text = text.with_context(|| format!("{} is no finished backup", backup.display()))?;
-        serde_json::from_slice(&text).context("the backup's manifest is damaged")
+        let manifest: Self =
+            serde_json::from_slice(&text).context("the backup's manifest is damaged")?;
+        match manifest.layout.ledgers().find(|&ledger| manifest.source(ledger).is_none()) {
+            Some(ledger) => {
+                bail!("the backup has no snapshot of ledger {ledger}; use another backup")
+            }
+            None => Ok(manifest),
+        }
+    }
+
+    /// The snapshot that is the backup of `ledger`.
+    pub fn source(&self, ledger: LedgerId) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|it| it.ledgers.contains(&ledger.0))
     }
 
     pub fn exists(backup: &Path) -> Result<bool> {

@@ -1,6 +1,7 @@
 //! The commands for lost disks: `backup`, `restore` and `ledger`. They need the cluster's folder.
 
 mod backup;
+mod charter;
 mod doubts;
 mod manifest;
 mod restore;

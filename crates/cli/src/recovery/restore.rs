@@ -6,9 +6,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftwood_edge::cluster::{ClusterFolder, Rotation, is_endorsed};
-use driftwood_lattice::Lattice;
-use driftwood_protocol::{Charter, EdgeId, Endorsement, Salvage, copy_ledger};
+use driftwood_edge::cluster::is_endorsed;
+use driftwood_protocol::{Charter, EdgeId, Endorsement, Salvage, Tuning, copy_ledger};
 use driftwood_store::{Options as StoreOptions, Store};
 use indicatif::{ProgressBar, ProgressIterator};
 use serde::{Deserialize, Serialize};
@@ -17,7 +16,8 @@ use tempfile::TempDir;
 
 use super::{
     Site,
-    manifest::{Manifest, Snapshot, now_ms},
+    charter::{begin_anew, known_keys, next_restoration, restored_charter, seating},
+    manifest::{Manifest, Snapshot},
 };
 use crate::{answer::Answer, operator::status::survey, text::counted};
 
@@ -50,9 +50,7 @@ struct Plan {
     /// The manifest's `began_ms`.
     backup_ms: u64,
     is_of_all: bool,
-    /// What goes into `cluster.toml`.
-    since: Charter,
-    /// What goes into the data folders.
+    /// What goes into the data folders, and into `cluster.toml`.
     charter: Charter,
     has_new_keys: bool,
 }
@@ -75,20 +73,21 @@ impl Plan {
 pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Result<()> {
     let (mut folder, manifest) = (site.folder()?, Manifest::load(backup)?);
     ensure!(manifest.cluster == folder.file().id, "this is a backup of another cluster");
-    let mut since = folder.file().charter().joined(&manifest.layout.clone().into());
-    let mut seats = Vec::from_iter(since.layout.edges().map(|it| it.0));
+    let mut seats = Vec::from_iter(seating(&folder, &manifest).layout.edges().map(|it| it.0));
     if let Some(seat) = *edge {
+        ensure!(
+            manifest.restoration >= folder.file().charter().restoration,
+            "this backup is from before the cluster was last restored. Start edge {seat} on an empty \
+             folder, and it copies everything from the others"
+        );
         ensure!(seats.contains(&seat), "the cluster has no edge {seat}");
         ensure!(seats.len() > 1, "this is the only edge; use --all");
         seats = vec![seat];
-        // A backup from before the last restore must stay known for one.
-        since.restoration = 0;
     } else {
         // A ledger that lives on would be told to skip updates that it has.
         let survey = survey::take(&folder.administrator()?, &ProgressBar::hidden())?;
         let is_lost = survey.edges.iter().all(|edge| edge.status.is_none());
         ensure!(is_lost, "some edges still run; stop them all, or restore with --edge");
-        since.restoration = now_ms().max(manifest.restoration.max(since.restoration) + 1);
     }
     let target = |&seat: &u16| match data {
         Some(data) if *all => data.join(seat.to_string()),
@@ -121,29 +120,45 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         // That is how a store reports a read that failed.
         store.commit()?;
         tables.commit()?;
-        vetted.merge(&known.vet(&added?.unwrap_or_default(), is_good));
+        vetted.amend(&known.vet(&added?.unwrap_or_default(), is_good));
     }
     let plan = match earlier {
         Some(plan) => plan,
         None => {
-            let mut charter = vetted.joined(&since);
-            let has_new_keys = *all && renew_keys(&mut folder, &mut charter, *new_keys)?;
-            Plan { backup_ms: manifest.began_ms, is_of_all: *all, since, charter, has_new_keys }
+            let mut charter = restored_charter(&folder, &manifest, &vetted);
+            let has_new_keys = *all && {
+                let restoration = next_restoration(&folder, &manifest, backup);
+                begin_anew(&mut folder, &mut charter, restoration, *new_keys)?
+            };
+            Plan { backup_ms: manifest.began_ms, is_of_all: *all, charter, has_new_keys }
         }
     };
-    // A plan is saved as JSON, which has no webhooks.
-    salvage.charter = Charter { webhooks: vetted.webhooks, ..plan.charter.clone() };
+    // A plan is saved as JSON, which has neither of these.
+    salvage.charter =
+        Charter { webhooks: vetted.webhooks, date: vetted.date, ..plan.charter.clone() };
+    // In a cluster that lives on, the edge hears later totals before it answers.
+    for snapshot in manifest.snapshots.iter().filter(|_| *all) {
+        let (mut store, _copy) = scratch.open(snapshot)?;
+        let is_its =
+            |&ledger: &_| manifest.source(ledger).is_some_and(|it| it.edge == snapshot.edge);
+        let mut ledgers = manifest.layout.ledgers().filter(is_its);
+        let counted =
+            ledgers.try_for_each(|ledger| salvage.count(ledger, Tuning::default(), &mut store));
+        store.commit()?;
+        counted?;
+    }
     for (seat, target) in unfinished.into_iter().progress() {
         restore(&scratch, &manifest, seat, &salvage, &mut tables, &plan, target)?;
     }
     if *all {
-        folder.record(&plan.since)?;
+        folder.record(&plan.charter)?;
         folder.found()?;
     }
     targets.iter().try_for_each(|target| fs::remove_file(target.join(Plan::FILE_NAME)))?;
-    let renewed = match plan.has_new_keys {
+    let renewed = if plan.has_new_keys { "Some keys are new. " } else { "" };
+    let files = match all {
         true => format!(
-            "\nSome keys are new. Give each machine cluster.toml, ca.pem and edges/N/ from {}.",
+            "\n{renewed}Give each machine cluster.toml, ca.pem and edges/N/ from {}.",
             folder.path().display()
         ),
         false => String::new(),
@@ -158,77 +173,9 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
     };
     let (count, first) = (counted(targets.len(), "data folder"), targets[0].display());
     let text =
-        format!("Wrote {count}, from {first} on. Start each edge on its own.\n{next}{renewed}");
+        format!("Wrote {count}, from {first} on. Start each edge on its own.\n{next}{files}");
     Answer::of_change(text, json!({ "folders": targets, "backup_ms": manifest.began_ms }))
         .print(site.json)
-}
-
-/// The keys that the folder has, and those that it had when the backup was taken. This folder may be
-/// too old to check those. Without that copy of `cluster.toml`, only the snapshots can say.
-fn known_keys(folder: &ClusterFolder, backup: &Path) -> Result<Charter> {
-    if !ClusterFolder::exists(backup) {
-        return Ok(Charter::default());
-    }
-    let then = ClusterFolder::open(backup)?.file().charter();
-    let Charter { keys, secrets, issuers, settings, endorsements, .. } =
-        then.joined(&folder.file().charter());
-    Ok(Charter { keys, secrets, issuers, settings, endorsements, ..Charter::default() })
-}
-
-/// Has the folder's keys fit `charter`, or no edge could link or be commanded. Says whether it made
-/// any. The folder's own may have been dropped because they leaked, so they never come back.
-fn renew_keys(
-    folder: &mut ClusterFolder,
-    charter: &mut Charter,
-    may_replace: bool,
-) -> Result<bool> {
-    let mut lacking = vec![
-        (Rotation::TokenKey, "token key"),
-        (Rotation::SealKey, "seal key"),
-        (Rotation::Authority, "CA"),
-    ];
-    lacking.retain(|&(rotation, _)| !folder.has_present_key(rotation, charter));
-    ensure!(
-        lacking.is_empty() || may_replace,
-        "the cluster's folder is from before a rotation, and lacks the backup's {}. Use a later copy \
-         of it. If there is none, add --new-keys: then give every machine its new files, whatever \
-         mints tokens a new token.key, and clients a new ca.pem",
-        Vec::from_iter(lacking.iter().map(|&(_, name)| name)).join(" and ")
-    );
-    // Neither the restore nor a new key goes into cluster.toml here: the old cluster may yet live on.
-    folder.record(&Charter { restoration: 0, ..charter.clone() })?;
-    let mut has_new_authority = false;
-    for &(rotation, _) in &lacking {
-        let key = folder.begin_rotation(rotation)?;
-        match rotation {
-            Rotation::TokenKey => {
-                charter.keys.add_token_key(&key.name);
-                folder.switch_token_key(&key)?;
-            }
-            Rotation::SealKey => {
-                charter.secrets.add_seal_key(&key.name);
-                charter.secrets.seal_with(&key.name);
-                folder.keep_seal_keys(&key.secret, &charter.secrets)?;
-            }
-            Rotation::Authority => {
-                charter.secrets.set_authority(&key.name);
-                folder.switch_authority(&key)?;
-                has_new_authority = true;
-            }
-        }
-        folder.end_rotation(rotation)?;
-    }
-    let seats = charter.layout.edges().map(|edge| edge.0);
-    let seats = Vec::from_iter(seats.filter(|&seat| has_new_authority || !folder.may_link(seat)));
-    seats.iter().try_for_each(|&seat| folder.renew(seat).map(drop))?;
-    if has_new_authority {
-        folder.trust_authority()?;
-    }
-    if !lacking.is_empty() {
-        let endorsement = folder.endorse_charter(charter)?;
-        charter.endorsements.merge(&endorsement.into());
-    }
-    Ok(!lacking.is_empty() || !seats.is_empty())
 }
 
 /// Where copies of a backup's snapshots are opened: beside the data folders, so that one can be renamed.
@@ -278,13 +225,13 @@ fn restore(
     plan: &Plan,
     target: &Path,
 ) -> Result<()> {
-    let source = |ledger: u16| manifest.snapshots.iter().find(|it| it.ledgers.contains(&ledger));
     let ledgers = salvage.charter.layout.ledgers_of(seat);
-    let sources = Vec::from_iter(ledgers.filter_map(|it| Some((it, source(it.0)?))));
+    let sources = Vec::from_iter(ledgers.filter_map(|it| Some((it, manifest.source(it)?))));
     let first = sources.first().map(|&(_, snapshot)| snapshot).or(manifest.snapshots.first());
     let (mut store, draft) = scratch.open(first.context("the backup is empty")?)?;
     salvage.prepare(tables, &mut store);
     tables.commit()?;
+    salvage.add_totals(seat, Tuning::default(), &mut store);
     for (ledger, snapshot) in sources {
         let (mut source, _copy) = scratch.open(snapshot)?;
         copy_ledger(ledger, &mut source, &mut store);

@@ -2,9 +2,10 @@
 
 use std::fs;
 
-use driftwood_client::Client;
+use driftwood_client::{Client, api::Durability};
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
 use driftwood_protocol::{EdgeId, LedgerId};
+use serde_json::json;
 
 use crate::{
     harness::{Desk, PINECREST, Running, assert_says, eventually},
@@ -285,7 +286,13 @@ fn an_edge_on_a_folder_from_before_a_restore_passes_on_nothing_of_its_charter() 
     let running = machines(&desk);
     desk.run("write add impressions 7 --amount 5");
     desk.run("backup saved");
-    desk.run("revoke by-mistake");
+    let mistake = format!(
+        "{PINECREST} CREATE VIEW by_mistake AS SELECT id FROM campaigns; GRANT SELECT ON by_mistake TO operator;"
+    );
+    fs::write(desk.path("mistake.sql"), mistake).unwrap();
+    desk.run("apply mistake.sql");
+    desk.run("read by_mistake --at 2");
+    desk.run("revoke thief");
     drop(running);
     desk.run("restore saved --all");
     let _restored = [0, 1].map(|seat| desk.serve("driftwood-cluster", seat));
@@ -294,7 +301,47 @@ fn an_edge_on_a_folder_from_before_a_restore_passes_on_nothing_of_its_charter() 
     for _ in 0..5 {
         desk.fails("serve app.sql --cluster m2 --edge 2", "from before the cluster was restored");
     }
-    assert_eq!(desk.json("revoke")["revoked"], serde_json::json!([]));
+    for seat in 0..2 {
+        desk.run(&format!("read campaigns --at {seat}"));
+        desk.fails(&format!("read by_mistake --at {seat}"), "by_mistake");
+    }
+    // The restored edges have that from beside their own witnesses.
+    assert_says(&desk.run("revoke"), "thief");
+}
+
+#[test]
+fn an_empty_edge_whose_file_names_an_unused_restore_stops_no_other() {
+    let desk = Desk::new(PINECREST);
+    let running = machines(&desk);
+    desk.run("write add impressions 7 --amount 5");
+    desk.run("backup saved");
+    drop(running);
+    desk.run("restore saved --all --data unused");
+    let _two = [0, 1].map(|seat| desk.serve(&format!("m{seat}"), seat));
+    let _new = desk.machine("new", 2);
+    // Each of these writes waits in vain for the others, and so shows that the edge has dialled them.
+    let mut new = Client::only_at(&desk.profile(), 2).unwrap();
+    let add = json!([{ "op": "add", "variable": "impressions", "key": [8], "amount": 1 }]);
+    for _ in 0..2 {
+        eventually(|| {
+            let written = new.write(serde_json::from_value(add.clone()).unwrap(), Durability::Safe);
+            written.is_ok_and(|it| it.state == Durability::Saved)
+        });
+    }
+    for seat in 0..2 {
+        desk.run(&format!("write add impressions 7 --at {seat}"));
+    }
+    desk.counts(7);
+}
+
+#[test]
+fn a_replacement_that_reaches_no_edge_changes_nothing_unless_it_is_forced() {
+    let desk = Desk::new(PINECREST);
+    desk.run(&format!("cluster init {}", addresses(3).join(" ")));
+    desk.shell("cp -r driftwood-cluster before");
+    desk.fails("cluster replace 2 --timeout 0", "add --force");
+    desk.shell("diff -r driftwood-cluster before");
+    desk.fails("cluster replace 2 --force --timeout 0", "--edge 2");
 }
 
 #[test]

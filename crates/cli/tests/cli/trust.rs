@@ -183,7 +183,8 @@ fn a_stolen_administrators_token_changes_no_key_and_cannot_make_the_leak_last() 
         assert!(thief.install(&credentials).is_err_and(is_forbidden));
     }
     let stop_all = serde_json::from_value(json!({ "restoration": 1 })).unwrap();
-    assert_eq!(client(&stolen, 0).amend(&stop_all).unwrap().charter.restoration, 0);
+    client(&stolen, 0).amend(&stop_all).unwrap_err();
+    assert_eq!(client(&stolen, 0).charter().unwrap().restoration, 0);
 
     desk.run("revoke phone-1");
     assert!(is_refused(client(&phone, 1).schema()));
@@ -391,4 +392,25 @@ fn a_folder_from_before_every_rotation_restores_the_cluster_only_with_new_keys()
     desk.counts(5);
     assert!(is_refused(client(&Profile { token: dropped, ..desk.profile() }, 0).schema()));
     desk.run("rotate seal-key");
+}
+
+#[test]
+fn a_key_that_was_dropped_after_the_backup_stays_so_and_a_new_one_commands_the_restored_edges() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(3);
+    desk.run("write add impressions 7 --amount 5");
+    desk.run("status --wait 60");
+    desk.run("backup saved");
+    desk.shell("mkdir kept && cd driftwood-cluster && cp -r authority edges *.toml ca.pem ../kept");
+    let dropped = mint(&desk, "old", "operator");
+    desk.run("rotate token-key");
+    desk.run("rotate token-key --finish");
+    drop(cluster);
+
+    desk.shell("rm -r driftwood-cluster && cp -r kept driftwood-cluster");
+    desk.run("restore saved --all --new-keys");
+    let _restored = desk.up(3);
+    desk.counts(5);
+    assert!((0..3).all(|seat| is_refused(client(&dropped, seat).schema())));
+    assert_says(&desk.run("revoke phone-1"), "at 3 edges");
 }

@@ -97,10 +97,11 @@ impl ClusterFile {
         let addresses =
             |it: &MemberRecord| Addresses { client: it.client.clone(), peer: it.peer.clone() };
         let tenures = roster.iter().map(|(seat, member)| (seat, member.tenure));
+        let sealed = self.sealed.iter().filter(|_| self.restoration.unwrap_or(0) == restoration);
         Self {
             edges: roster.iter().map(|(_, member)| addresses(member)).collect(),
             tenures: tenures.filter(|&(_, tenure)| tenure > 0).collect(),
-            sealed: seals.ledgers().chain(self.sealed.iter().copied()).collect(),
+            sealed: seals.ledgers().chain(sealed.copied()).collect(),
             restoration: (restoration > 0).then_some(restoration),
             keys,
             secrets,

@@ -118,10 +118,19 @@ impl ClusterFolder {
     /// Brings `cluster.toml` and the operator's profile up to `charter`. They never go back, whoever
     /// else writes them meanwhile.
     pub fn record(&mut self, charter: &Charter) -> Result<(), ClusterError> {
+        self.rewrite(|stored| stored.joined(charter))
+    }
+
+    /// As [`Self::record`], though `cluster.toml` names a later restore than `charter` does.
+    pub fn go_back_to(&mut self, charter: &Charter) -> Result<(), ClusterError> {
+        self.rewrite(|stored| charter.joined(&stored.lasting()))
+    }
+
+    fn rewrite(&mut self, next: impl FnOnce(Charter) -> Charter) -> Result<(), ClusterError> {
         let _lock = self.lock()?;
         let stored = Self::open(&self.path)?.file;
         let was_alone = Self::new(&self.path, stored.clone())?.only_keeper();
-        *self = Self::new(&self.path, stored.under(stored.charter().joined(charter)))?;
+        *self = Self::new(&self.path, stored.under(next(stored.charter())))?;
         if self.file == stored {
             return Ok(());
         }
@@ -129,14 +138,10 @@ impl ClusterFolder {
         if let Some(seat) = was_alone.filter(|&seat| self.only_keeper() != Some(seat)) {
             self.set_standing(seat, Standing::NotAlone)?;
         }
+        // A restore has undone these seats, so their numbers may go to other machines.
+        let mut undone = self.file.ledgers.edge_count()..stored.ledgers.edge_count();
+        undone.try_for_each(|seat| self.withdraw(seat))?;
         self.refresh_operator()?;
-        self.save_as(CLUSTER_FILE)
-    }
-
-    /// Takes a restore whose data folders were never used out of `cluster.toml`.
-    pub fn forget_restoration(&mut self) -> Result<(), ClusterError> {
-        let _lock = self.lock()?;
-        self.file = ClusterFile { restoration: None, ..Self::open(&self.path)?.file };
         self.save_as(CLUSTER_FILE)
     }
 

@@ -126,6 +126,7 @@ impl Shell {
         if edge.is_outlived() {
             return Err(ServeError::Outlived);
         }
+        self.outbox.directory().set_has_restored_data(edge.has_restored_data());
         if Arc::ptr_eq(&charter.borrow(), edge.charter()) {
             return Ok(());
         }

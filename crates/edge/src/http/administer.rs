@@ -1,6 +1,9 @@
 //! Routes that change the cluster. The `driftwood cluster` commands speak them.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    cmp::Ordering,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use axum::{
     Extension, Json,
@@ -9,7 +12,6 @@ use axum::{
     http::HeaderMap,
 };
 use driftwood_flow::{App, LargeJoin};
-use driftwood_lattice::Lattice;
 use driftwood_protocol::{Caller, Charter, Endorsement, Request, Response, Testimony, Version};
 use tokio::task::spawn_blocking;
 
@@ -47,7 +49,8 @@ pub(super) async fn charter(
 /// only with the `driftwood cluster` commands, which take the vote that it needs. A new SQL file
 /// is refused with `conflict` if one of its joins is too large for the present data. A change of
 /// keys, of the layout or of the roster needs proof of the CA's key too, which the commands send.
-/// `restoration` and `endorsements` are ignored.
+/// A charter that has a layout or a `restoration` must be of the edge's own restore. `endorsements`
+/// are ignored.
 #[utoipa::path(
     post, path = "/v1/charter", tag = "operate", request_body = Object, params(AmendQuery),
     responses((status = OK, description = "The merged charter, saved, and how the edge stands", body = Object)),
@@ -63,9 +66,8 @@ pub(super) async fn amend(
     let AmendQuery { force, dry_run } = body::query(query)?;
     let (mut charter, _charge) =
         service.receive_json::<Box<Charter>>(body, CHARTER_BYTES_MAX).await?;
-    // It would stop every edge. Only a restored disk shows that a restore was really used.
-    charter.restoration = 0;
     let mut known = Charter::clone(&service.charter.borrow());
+    check_restoration(&charter, &known)?;
     let (guarded, subject) = (known.guarded_parts(), charter.guarded_parts());
     // Other edges will ask for the same proof, so it goes into the charter.
     let proof = service.check_endorsement(subject.as_bytes(), &headers);
@@ -73,7 +75,7 @@ pub(super) async fn amend(
     let endorsement = proof.as_ref().ok().map(|&it| Endorsement { subject, proof: it.into() });
     let endorsement = endorsement.filter(|it| known.wants(it, is_good));
     charter.endorsements = Default::default();
-    if known.merge(&charter) {
+    if known.amend(&charter) {
         service.check_keys_are_current().await?;
     }
     if known.guarded_parts() != guarded {
@@ -200,6 +202,21 @@ impl Service {
         let check = self.inbox.read(|committed| Ok(committed.replica().check_joins(app))).await?;
         let outcome = spawn_blocking(move || check.run()).await;
         outcome.map_err(|_| Failure::overloaded())?.map_err(too_large)
+    }
+}
+
+/// Parts that come without a layout or a restore, as a new SQL file does, are for whichever is in force.
+fn check_restoration(posted: &Charter, known: &Charter) -> Result<(), Failure> {
+    let is_parts = posted.restoration == 0 && posted.layout.edge_count() == 0;
+    match posted.restoration.cmp(&known.restoration) {
+        Ordering::Less if !is_parts => Err(Failure::invalid(
+            "this change is from before the cluster was restored; run the command again",
+        )),
+        Ordering::Greater => Err(Failure::new(
+            ErrorCode::Conflict,
+            "this edge is from before the restore that the change names",
+        )),
+        _ => Ok(()),
     }
 }
 

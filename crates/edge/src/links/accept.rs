@@ -81,14 +81,15 @@ async fn serve(
 async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Socket>, Peer)> {
     let acceptor = links.keyring.keys().tls.accept_links.clone();
     let mut stream = acceptor.accept(links.socket(network::stream(stream)?)).await?;
-    let (seat, member) = links.hello.exchange(&links.directory.own, &mut stream).await?;
+    let (seat, member, restore) = links.hello.exchange(&links.directory, &mut stream).await?;
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let is_proven =
         certificate.is_some_and(|certificate| tls::vouches_for(certificate, seat, member.tenure));
     require(is_proven, "its certificate is for another seat")?;
     require(seat != links.hello.seat, "it has this edge's own seat")?;
     let generation = tls::generation(stream.get_ref().1);
-    let peer = Peer { seat, tenure: member.tenure, generation };
+    let peer = Peer { seat, tenure: member.tenure, generation, restore };
+    links.directory.check_restore(peer)?;
     if links.directory.check(peer).is_ok() {
         links.directory.note(seat, &member);
     }

@@ -15,7 +15,7 @@ use tokio_rustls::client::TlsStream;
 
 use super::{
     HEARTBEAT, Links, PATIENCE, REPLACED,
-    directory::Peer,
+    directory::{Directory, Peer},
     frame::{Header, Label},
 };
 use crate::{
@@ -60,6 +60,10 @@ struct Dialler {
 impl Outbox {
     pub fn new(links: Arc<Links>, runtime: Handle) -> Self {
         Self { links, runtime, queues: BTreeMap::new(), budget: Budget::new(ALL_QUEUES_BYTES) }
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.links.directory
     }
 
     pub fn runtime(&self) -> &Handle {
@@ -123,9 +127,7 @@ impl Dialler {
         let (links, to) = (self.links.clone(), self.to);
         let member = links.directory.find(to).ok_or(io::ErrorKind::NotFound)?;
         let stream = self.connect(&member).await;
-        let stream = stream.inspect_err(|_| Names::shared().note_failure(&member.peer))?;
-        let generation = tls::generation(stream.get_ref().1);
-        let peer = Peer { seat: to, tenure: member.tenure, generation };
+        let (stream, peer) = stream.inspect_err(|_| Names::shared().note_failure(&member.peer))?;
         links.directory.check(peer)?;
         let (reader, writer) = tokio::io::split(stream);
         tracing::debug!(edge = self.to.0, "linked");
@@ -135,15 +137,15 @@ impl Dialler {
         }
     }
 
-    async fn connect(&self, member: &MemberRecord) -> io::Result<TlsStream<Socket>> {
+    async fn connect(&self, member: &MemberRecord) -> io::Result<(TlsStream<Socket>, Peer)> {
         let (links, address) = (&self.links, &member.peer);
         let socket = links.socket(links.network.dial(self.to, address).await?);
         let connector = links.keyring.keys().tls.dial_links.clone();
         // The handshake proves the seat: it is the name that the certificate must have.
         let mut stream =
             connector.connect(tls::server_name(self.to, member.tenure), socket).await?;
-        links.hello.exchange(&links.directory.own, &mut stream).await?;
-        Ok(stream)
+        let peer = links.greet(self.to, member, &mut stream).await?;
+        Ok((stream, peer))
     }
 
     /// Flushes only when the queue is empty, so that what one commit released shares a packet.

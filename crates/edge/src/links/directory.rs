@@ -23,6 +23,8 @@ pub(crate) struct Directory {
     charter: watch::Receiver<Arc<Charter>>,
     introduced: Mutex<Roster>,
     was_replaced: AtomicBool,
+    was_outlived: AtomicBool,
+    has_restored_data: AtomicBool,
     stopping: CancellationToken,
 }
 
@@ -32,6 +34,17 @@ pub(super) struct Peer {
     pub seat: EdgeId,
     pub tenure: u64,
     pub generation: u32,
+    /// An earlier release does not say.
+    pub restore: Option<Restore>,
+}
+
+/// The last restore of the cluster, as one edge knows it.
+#[derive(Clone, Copy)]
+pub(super) struct Restore {
+    /// The charter's `restoration`.
+    pub number: u64,
+    /// Whether the edge has data of that restore, and not only a file that names it.
+    pub has_data: bool,
 }
 
 impl Directory {
@@ -41,7 +54,15 @@ impl Directory {
         stopping: CancellationToken,
     ) -> Self {
         let own = charter.borrow().roster.get(seat).cloned().unwrap_or_default();
-        Self { own, charter, introduced: Mutex::default(), was_replaced: false.into(), stopping }
+        Self {
+            own,
+            charter,
+            introduced: Mutex::default(),
+            was_replaced: false.into(),
+            was_outlived: false.into(),
+            has_restored_data: false.into(),
+            stopping,
+        }
     }
 
     /// The latest machine in `seat` that this edge has heard of.
@@ -60,6 +81,32 @@ impl Directory {
 
     pub(super) fn is_retired(&self, seat: EdgeId) -> bool {
         self.charter.borrow().layout.is_retired(seat)
+    }
+
+    pub(super) fn own_restore(&self) -> Restore {
+        let number = self.charter.borrow().restoration;
+        Restore { number, has_data: self.has_restored_data.load(Relaxed) }
+    }
+
+    /// Notes the core's [word](driftwood_protocol::Edge::has_restored_data), for later greetings.
+    pub fn set_has_restored_data(&self, has_data: bool) {
+        self.has_restored_data.store(has_data, Relaxed);
+    }
+
+    /// Fails if a restore lies between this edge and `peer`, whose seats and tenures then mean nothing
+    /// to each other. Stops this edge if it is the earlier one, unless `peer` may be a thief.
+    pub(super) fn check_restore(&self, peer: Peer) -> io::Result<()> {
+        let (own, Some(theirs)) = (self.own_restore(), peer.restore) else { return Ok(()) };
+        if theirs.number > own.number && theirs.has_data && self.check(peer).is_ok() {
+            self.was_outlived.store(true, Relaxed);
+            self.stopping.cancel();
+        }
+        require(theirs.number <= own.number, "it names a later restore of the cluster")?;
+        require(
+            theirs.number == own.number,
+            "it is from before the restore that this edge names. If no edge runs on that restore, \
+             delete the line `restoration` from cluster.toml, and start this edge on an empty folder",
+        )
     }
 
     /// Fails if a link with `peer` must not go on.
@@ -84,5 +131,9 @@ impl Directory {
 
     pub fn was_replaced(&self) -> bool {
         self.was_replaced.load(Relaxed)
+    }
+
+    pub fn was_outlived(&self) -> bool {
+        self.was_outlived.load(Relaxed)
     }
 }

@@ -7,6 +7,7 @@ use driftwood_wire::edge::Greeting;
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use super::directory::{Directory, Restore};
 use crate::cluster::ClusterFile;
 
 /// Who an edge is. The version comes first, so that the rest may change.
@@ -24,11 +25,19 @@ impl Hello {
     /// Says hello and where this edge is, hears the other end's, and returns what that claims.
     pub(super) async fn exchange(
         &self,
-        own: &MemberRecord,
+        directory: &Directory,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> io::Result<(EdgeId, MemberRecord)> {
-        let (seat, tenure, address) = (self.seat.0.into(), own.tenure, own.peer.clone());
-        let ours = Greeting { cluster: self.cluster, seat, tenure, address }.encode_to_vec();
+    ) -> io::Result<(EdgeId, MemberRecord, Option<Restore>)> {
+        let restore = directory.own_restore();
+        let ours = Greeting {
+            cluster: self.cluster,
+            seat: self.seat.0.into(),
+            tenure: directory.own.tenure,
+            address: directory.own.peer.clone(),
+            restoration: Some(restore.number),
+            has_restored_data: restore.has_data,
+        };
+        let ours = ours.encode_to_vec();
         let length = u16::try_from(ours.len()).map_err(io::Error::other)?;
         stream.write_all(&[&[PROTOCOL_VERSION][..], &length.to_be_bytes(), &ours].concat()).await?;
         stream.flush().await?;
@@ -37,11 +46,12 @@ impl Hello {
         require(version == PROTOCOL_VERSION, "it runs another version of Driftwood")?;
         let mut theirs = vec![0; stream.read_u16().await?.into()];
         stream.read_exact(&mut theirs).await?;
-        let Greeting { cluster, seat, tenure, address } =
+        let Greeting { cluster, seat, tenure, address, restoration, has_restored_data } =
             Greeting::decode(&*theirs).map_err(io::Error::other)?;
         require(cluster == self.cluster, "it belongs to another cluster")?;
         let seat = EdgeId(seat.try_into().map_err(io::Error::other)?);
-        Ok((seat, MemberRecord { tenure, peer: address, ..MemberRecord::default() }))
+        let restore = restoration.map(|number| Restore { number, has_data: has_restored_data });
+        Ok((seat, MemberRecord { tenure, peer: address, ..MemberRecord::default() }, restore))
     }
 }
 

@@ -18,11 +18,13 @@ use std::{io, sync::Arc, time::Duration};
 pub(crate) use accept::accept_links;
 pub(crate) use dial::{Letter, Outbox};
 pub(crate) use directory::Directory;
-use driftwood_protocol::EdgeId;
+use directory::Peer;
+use driftwood_protocol::{EdgeId, MemberRecord};
 pub(crate) use frame::Label;
 pub(crate) use hello::Hello;
 pub(crate) use seal_keys::fetch_seal_keys;
 use tokio::io::AsyncWriteExt;
+use tokio_rustls::client::TlsStream;
 
 use crate::{
     keyring::Keyring,
@@ -59,9 +61,22 @@ impl Links {
         let connector = self.keyring.keys().tls.dial_links.clone();
         let name = tls::server_name(to, member.tenure);
         let mut stream = connector.with_alpn(vec![purpose.into()]).connect(name, socket).await?;
-        self.hello.exchange(&self.directory.own, &mut stream).await?;
+        self.greet(to, &member, &mut stream).await?;
         stream.flush().await?;
         Ok(Box::new(stream))
+    }
+
+    /// Exchanges greetings with the edge that has just been dialled.
+    async fn greet(
+        &self,
+        seat: EdgeId,
+        member: &MemberRecord,
+        stream: &mut TlsStream<Socket>,
+    ) -> io::Result<Peer> {
+        let (.., restore) = self.hello.exchange(&self.directory, stream).await?;
+        let generation = tls::generation(stream.get_ref().1);
+        let peer = Peer { seat, tenure: member.tenure, generation, restore };
+        self.directory.check_restore(peer).map(|()| peer)
     }
 
     fn socket(&self, stream: Box<dyn Stream>) -> Socket {

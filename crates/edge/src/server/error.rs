@@ -68,9 +68,10 @@ pub enum ServeError {
     Replaced(u16),
     /// The cluster has been restored from a backup, and this edge was not.
     #[error(
-        "this edge's data is from before the cluster was restored; move it away, and start on an \
-         empty folder. But if no edge has run on the restored folders, and this data is the one to \
-         keep, delete the line `restoration` from every cluster.toml instead"
+        "this edge is from before the cluster was restored. If its seat is still this machine's, move \
+         its data away, give it the present cluster.toml and its keys, and start it on an empty \
+         folder. But if no edge has run on the restored folders, and this data is the one to keep, \
+         delete the line `restoration` from every cluster.toml instead"
     )]
     Outlived,
     /// Nothing is wrong: an administrator has had it stop, for its supervisor to start it again.

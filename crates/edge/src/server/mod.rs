@@ -227,8 +227,10 @@ impl Server {
         }
         self.service.inbox.stop();
         core.join().unwrap_or(Err(ServeError::Panicked))?;
-        match self.service.links.directory.was_replaced() {
+        let directory = &self.service.links.directory;
+        match directory.was_replaced() {
             true => Err(ServeError::Replaced(self.service.seat.0)),
+            false if directory.was_outlived() => Err(ServeError::Outlived),
             false => Ok(()),
         }
     }

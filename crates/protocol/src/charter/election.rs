@@ -10,7 +10,6 @@
 
 use std::collections::BTreeSet;
 
-use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
 use super::{Charter, Roster};
@@ -121,7 +120,7 @@ impl Vote {
         self.agreed.clear();
         if std::mem::replace(&mut self.is_moved, true) {
             let Motion { layout, newcomers } = self.motion.clone();
-            charter.merge(&Charter { roster: newcomers, ..layout.into() });
+            charter.amend(&Charter { roster: newcomers, ..layout.into() });
             return Count::Chosen;
         }
         // An earlier motion may have been chosen, with only its proposer knowing.
@@ -135,6 +134,8 @@ impl Vote {
 
 #[cfg(test)]
 mod tests {
+    use driftwood_lattice::Lattice;
+
     use super::*;
     use crate::{Coordinator, Goal, MemberRecord, Newcomer, Testimony};
 

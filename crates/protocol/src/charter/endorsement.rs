@@ -18,6 +18,8 @@ use crate::stored;
 
 /// Sets a charter's subject apart from anything else that the CA endorses.
 const PREFIX: &str = "charter ";
+/// Put before a subject that a restore has undone. It then stands only for its lasting parts.
+const UNDONE: &str = "undone ";
 
 /// The CA's signature on a charter. The core cannot check one, and is told whether it is good.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,7 +65,8 @@ impl Charter {
     /// The rest, which a token alone may change.
     pub fn unguarded_parts(&self) -> Self {
         let (versions, seals) = (self.versions.clone(), self.seals.clone());
-        let mut parts = Self { versions, seals, revoked: self.revoked.clone(), ..Self::default() };
+        let (revoked, restoration) = (self.revoked.clone(), self.restoration);
+        let mut parts = Self { versions, seals, revoked, restoration, ..Self::default() };
         parts.set_trust(Trust::default(), self);
         parts
     }
@@ -72,6 +75,7 @@ impl Charter {
     /// only as far as they are endorsed.
     pub fn vet(&self, other: &Self, is_good: impl Fn(&Endorsement) -> bool) -> Self {
         let mut vetted = other.clone();
+        let is_good = |it: &Endorsement| is_good(&it.as_signed());
         vetted.endorsements.0.retain(|it| self.endorsements.0.contains(it) || is_good(it));
         let endorsed = Vec::from_iter(vetted.endorsements.iter().map(Endorsement::trust));
         let endorsed = Trust::join_all(&endorsed);
@@ -131,21 +135,34 @@ impl Charter {
 }
 
 impl Endorsement {
+    fn is_undone(&self) -> bool {
+        self.subject.starts_with(UNDONE)
+    }
+
+    fn signed_subject(&self) -> &str {
+        self.subject.strip_prefix(UNDONE).unwrap_or(&self.subject)
+    }
+
+    fn as_signed(&self) -> Self {
+        Self { subject: self.signed_subject().into(), proof: self.proof.clone() }
+    }
+
     /// A subject that is no charter's stands for nothing.
     fn trust(&self) -> Trust {
         let decode = || {
-            let (hex, _) = self.subject.strip_prefix(PREFIX)?.split_once(' ')?;
+            let (hex, _) = self.signed_subject().strip_prefix(PREFIX)?.split_once(' ')?;
             let byte = |at| u8::from_str_radix(hex.get(at..at + 2)?, 16).ok();
             Trust::decode(&(0..hex.len()).step_by(2).map(byte).collect::<Option<Vec<_>>>()?)
         };
-        Trust::default().joined(&decode().unwrap_or_default())
+        let trust = Trust::default().joined(&decode().unwrap_or_default());
+        if self.is_undone() { trust.lasting() } else { trust }
     }
 
     /// Of two for the same keys, the longer proof wins. It is a later CA's, with its introduction.
     fn supersedes(&self, other: &Self) -> bool {
         let (own, theirs) = (self.trust(), other.trust());
-        own.covers(&theirs)
-            && (own != theirs || (self.proof.len(), self) > (other.proof.len(), other))
+        let rank = |it: &Self| (!it.is_undone(), it.proof.len());
+        own.covers(&theirs) && (own != theirs || (rank(self), self) > (rank(other), other))
     }
 }
 
@@ -153,6 +170,15 @@ impl Endorsements {
     /// Whether the cluster's keys have never been endorsed.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// The same, as they count after a restore.
+    pub(super) fn lasting(&self) -> Self {
+        let undo = |it: &Endorsement| Endorsement {
+            subject: format!("{UNDONE}{}", it.signed_subject()),
+            proof: it.proof.clone(),
+        };
+        Self::default().joined(&Self(self.iter().map(undo).collect()))
     }
 
     fn iter(&self) -> impl Iterator<Item = &Endorsement> {
@@ -203,6 +229,11 @@ impl Trust {
             trust.settings = stored::decode_padded(rest).ok()?;
         }
         Some(trust)
+    }
+
+    fn lasting(&self) -> Self {
+        let revocation_floor_s = self.revocation_floor_s;
+        Self { keys: self.keys.lasting(), revocation_floor_s, ..Self::default() }
     }
 
     fn covers(&self, other: &Self) -> bool {

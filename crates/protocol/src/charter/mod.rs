@@ -2,15 +2,17 @@
 //!
 //! The charter is one lattice, whose parts merge separately. Every edge keeps it on its disk, and
 //! an administrator changes it by giving any edge a greater one. Only the layout needs more than
-//! that: its versions are chosen by an [`election`], which a [`Coordinator`] conducts.
+//! that: its versions are chosen by an [`election`], which a [`Coordinator`] conducts. Of two
+//! charters that a restore lies between, the earlier gives [next to nothing](restoration).
 //!
-//! To add a part, add a field that is a [`Lattice`], a line to `merge`, and a record to `load`
+//! To add a part, add a field that is a [`Lattice`], a line to `amend`, and a record to `load`
 //! and `save`. Give it a field in `edge.proto` too. Over HTTP it travels as JSON.
 
 mod coordinator;
 mod election;
 mod endorsement;
 mod issuers;
+mod restoration;
 mod roster;
 mod seals;
 mod settings;
@@ -178,6 +180,27 @@ impl Charter {
         }
     }
 
+    /// Merges `parts` as changes of this very charter, whichever restore they name. Says whether
+    /// they had news.
+    pub fn amend(&mut self, parts: &Self) -> bool {
+        let is_later = self.date < parts.date;
+        self.date = self.date.max(parts.date);
+        is_later
+            | self.layout.merge(&parts.layout)
+            | self.roster.merge(&parts.roster)
+            | self.versions.merge(&parts.versions)
+            | self.keys.merge(&parts.keys)
+            | self.secrets.merge(&parts.secrets)
+            | self.started.merge(&parts.started)
+            | self.endorsements.merge(&parts.endorsements)
+            | self.issuers.merge(&parts.issuers)
+            | self.settings.merge(&parts.settings)
+            | self.webhooks.merge(&parts.webhooks)
+            | self.revoked.merge(&parts.revoked)
+            | self.seals.merge(&parts.seals)
+            | self.election.merge_after(&self.layout, &parts.election)
+    }
+
     /// Equal for equal charters.
     pub fn digest(&self) -> u64 {
         let digest = self.dated(xxh3_64(&stored::encode(self)));
@@ -192,10 +215,10 @@ impl Charter {
         self.date.map_or(digest, |date| xxh3_64_with_seed(&stored::encode(&date), digest))
     }
 
-    /// A number that grows whenever an edge comes, goes or moves.
+    /// A number that grows whenever an edge comes, goes or moves, and with each restore.
     pub fn revision(&self) -> u64 {
         let replacements: u64 = self.roster.replaced().map(|(_, tenure)| tenure >> 32).sum();
-        u64::from(self.layout.version()) + replacements
+        self.restoration.saturating_add(u64::from(self.layout.version()) + replacements)
     }
 
     /// A digest of the parts on which the meaning of edges' messages rests.
@@ -221,30 +244,6 @@ impl Charter {
         let retired = seats.filter(|&it| layout.is_retired(it)).map(|it| (it, layout.stage(it)));
         let retired = Vec::from_iter(retired);
         xxh3_64(&stored::encode(&(retired, replaced, &self.seals, self.restoration)))
-    }
-}
-
-impl Lattice for Charter {
-    fn merge(&mut self, other: &Self) -> bool {
-        let is_restored = self.restoration < other.restoration;
-        self.restoration = self.restoration.max(other.restoration);
-        let is_later = self.date < other.date;
-        self.date = self.date.max(other.date);
-        is_restored
-            | is_later
-            | self.layout.merge(&other.layout)
-            | self.roster.merge(&other.roster)
-            | self.versions.merge(&other.versions)
-            | self.keys.merge(&other.keys)
-            | self.secrets.merge(&other.secrets)
-            | self.started.merge(&other.started)
-            | self.endorsements.merge(&other.endorsements)
-            | self.issuers.merge(&other.issuers)
-            | self.settings.merge(&other.settings)
-            | self.webhooks.merge(&other.webhooks)
-            | self.revoked.merge(&other.revoked)
-            | self.seals.merge(&other.seals)
-            | self.election.merge_after(&self.layout, &other.election)
     }
 }
 

@@ -14,7 +14,7 @@ use crate::EdgeId;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Keys {
-    /// The public keys that check tokens, each after the number of those that came before it.
+    /// The public keys that check tokens, each after a number that orders them.
     tokens: BTreeSet<(u32, String)>,
     /// The least of them that is still good. So the greatest is never dropped.
     token_floor: (u32, String),
@@ -61,9 +61,14 @@ impl Keys {
 
     /// Accepts tokens that `key` signs too.
     pub fn add_token_key(&mut self, key: &str) {
+        self.add_token_key_from(0, key);
+    }
+
+    /// The same, under a number of at least `least`.
+    pub(super) fn add_token_key_from(&mut self, least: u32, key: &str) {
         if !self.token_keys().any(|known| known == key) {
             let number = self.tokens.last().map_or(0, |(number, _)| number.saturating_add(1));
-            self.tokens.insert((number, key.to_owned()));
+            self.tokens.insert((number.max(least), key.to_owned()));
         }
     }
 
@@ -72,6 +77,11 @@ impl Keys {
         let (count, floor) = (self.tokens.len(), self.tokens.iter().find(|it| it.1 == key));
         self.merge(&Self { token_floor: floor.cloned().unwrap_or_default(), ..Self::default() });
         count - self.tokens.len()
+    }
+
+    /// What outlasts a restore. Restored edges may have the backup's seats and certificates.
+    pub(super) fn lasting(&self) -> Self {
+        Self { generation_floor: 0, expelled: BTreeSet::new(), ..self.clone() }
     }
 }
 

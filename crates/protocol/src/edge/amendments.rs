@@ -4,16 +4,16 @@
 //! charter, from one peer at a time. So a change crosses to each edge about once, and a charter
 //! that does not change costs eight bytes a hello.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{cmp::Ordering, collections::VecDeque, sync::Arc};
 
 use driftwood_flow::App;
-use driftwood_lattice::Lattice;
 
 use super::{
     Edge, Io, Millis, State,
     handover::Recipients,
     links::Neighbours,
     message::{Envelope, Message, SentCharter, Topic},
+    restoring::restored_key,
     tree::{Reports, Shape},
     tuning::DETOUR_MS,
 };
@@ -45,6 +45,8 @@ pub(super) struct Amendments {
     fetch_at: Millis,
     /// In this run, it has had the whole charter of an edge that was not in doubt.
     is_corroborated: bool,
+    /// A restore wrote this disk.
+    is_restored: bool,
     is_endorsed: Box<dyn Fn(&Endorsement) -> bool + Send + Sync>,
 }
 
@@ -90,6 +92,7 @@ impl Amendments {
             covered,
             fetch_at: 0,
             is_corroborated: false,
+            is_restored: disk.get(&restored_key()).is_some(),
             is_endorsed: Box::new(|_| false),
         })
     }
@@ -126,7 +129,7 @@ impl Amendments {
         self.fetch_at = 0;
         self.note_covered(other.digest());
         let mut merged = Charter::clone(&self.charter);
-        merged.merge(other).then(|| {
+        merged.amend(other).then(|| {
             self.note_covered(self.digest);
             self.digest = merged.digest();
             merged.save(disk);
@@ -142,16 +145,21 @@ impl Amendments {
 }
 
 impl Edge {
+    /// Takes a whole charter, which may be of another restore. An edge belongs to one restore for good:
+    /// its data, its seat and the SQL files that it remembers are all of that one's history.
+    pub(super) fn take_charter(&mut self, other: &Charter, now: Millis, disk: &mut dyn Storage) {
+        match other.restoration.cmp(&self.charter().restoration) {
+            Ordering::Equal => self.amend(other, now, disk),
+            Ordering::Less => self.amend(&other.lasting(), now, disk),
+            Ordering::Greater => self.is_outlived = true,
+        }
+    }
+
     /// Every change of the charter passes through here, in the transaction that saves it.
     pub(super) fn amend(&mut self, other: &Charter, now: Millis, disk: &mut dyn Storage) {
         if !self.charter().versions.admits(&other.versions) {
             *self.counts.events.entry("charters_of_other_applications").or_default() += 1;
             self.state.amendments.foreign = Some(other.digest());
-            return;
-        }
-        let has_data = !self.state.tree.is_empty() || !self.state.edits.seen().is_empty();
-        if other.restoration > self.charter().restoration && has_data {
-            self.is_outlived = true;
             return;
         }
         let Some(before) = self.state.amendments.merge(other, disk) else { return };
@@ -170,19 +178,14 @@ impl Edge {
         }
     }
 
-    /// Takes another edge's charter, unless it is from before the last restore. That one may have the
-    /// very SQL file or seal which the restore was meant to undo. Its keys count only if endorsed.
+    /// Takes another edge's charter. Its keys count only if endorsed.
     ///
     /// Parts from a later release were left out when it was decoded. Its digest counts as covered all the
     /// same, so edges of two releases fetch each other's charter once for each change, and not for ever.
     pub(super) fn hear_charter(&mut self, sent: &SentCharter, now: Millis, disk: &mut dyn Storage) {
         let SentCharter { charter: other, digest, has_unreadable_sql } = sent;
-        if other.restoration < self.charter().restoration {
-            self.state.amendments.note_covered(*digest);
-            return;
-        }
         let vetted = self.charter().vet(other, &self.state.amendments.is_endorsed);
-        self.amend(&vetted, now, disk);
+        self.take_charter(&vetted, now, disk);
         let amendments = &mut self.state.amendments;
         if *has_unreadable_sql {
             // The rest is taken, so that keys are still revoked here. The eras stay apart, as in a split.
@@ -197,17 +200,23 @@ impl Edge {
     }
 
     /// Takes back the [rules](Charter::rules) that this edge had before it lost its disk, unless the
-    /// cluster has since been restored, or founded again with another application. A commit must follow.
+    /// cluster has since been founded again with another application. A commit must follow.
     pub fn recall_rules(&mut self, rules: &Charter, now: Millis, disk: &mut dyn Storage) {
         let charter = self.charter();
         if self.identity.catching_up
-            && rules.restoration == charter.restoration
+            && rules.restoration <= charter.restoration
             && charter.versions.admits(&rules.versions)
         {
             // The copy may be from a stolen machine that had this seat, so its keys need the CA's word.
             let vetted = charter.vet(rules, &self.state.amendments.is_endorsed);
-            self.amend(&vetted, now, disk);
+            self.take_charter(&vetted, now, disk);
         }
+    }
+
+    /// Whether it has data of the restore that its charter names. Only then may it stop edges from
+    /// before that: a file may name a restore whose data folders were thrown away.
+    pub fn has_restored_data(&self) -> bool {
+        self.state.amendments.is_restored || !self.identity.catching_up
     }
 
     /// Whether it has just started, new or in doubt, and may be about to hear of later rules. Its shell should

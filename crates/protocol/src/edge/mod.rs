@@ -232,7 +232,7 @@ impl Edge {
             next_timer: now,
         };
         edge.repairs.begin_era(now);
-        edge.amend(&given, now, disk);
+        edge.take_charter(&given, now, disk);
         // That is how a lone edge gets another address. No other edge could tell it anything.
         if edge.identity.has_only_moved && edge.is_unfounded() {
             edge.found(now, disk);

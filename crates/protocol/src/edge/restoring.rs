@@ -3,24 +3,33 @@
 //! The result is an old disk like any other: the edge takes new names, and catches up. Snapshots are
 //! of different moments, so it keeps no total that one of them had only heard. Each ledger comes
 //! whole from one snapshot, and so is the same at all its keepers. Tables, charters and batches merge.
+//!
+//! Invariant: if every edge is restored, each disk has exactly the totals that the restored keepers
+//! count. With less, an edge would show less than the backup, and with more it would hide later counts.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use driftwood_lattice::Lattice;
 
 use super::{
     edits::MergedTables,
-    ledger::{store_if_new, stored_batches},
-    tree::Tree,
+    ledger::{count_stored, store_if_new, stored_batches},
+    tree::{Cells, Entries, Node, Shape, Tree},
+    tuning::Tuning,
 };
 use crate::{
-    Charter, LedgerId, OpenError, Storage,
+    Charter, EdgeId, LedgerId, OpenError, Storage,
     batch::{Batch, BatchId},
     storage::Space,
 };
 
 const LEDGER_SPACES: [Space; 5] =
     [Space::Ledgers, Space::Marks, Space::Batches, Space::Copied, Space::Spool];
+
+/// It has a record on each disk that a restore has made.
+pub(super) fn restored_key() -> Vec<u8> {
+    Space::Edge.key(&[b"restored"])
+}
 
 /// The merge of what the snapshots of a backup hold, apart from what their ledgers have folded.
 #[derive(Default)]
@@ -30,6 +39,8 @@ pub struct Salvage {
     pub charter: Charter,
     tables: MergedTables,
     batches: BTreeMap<BatchId, Batch>,
+    /// Of the ledgers that have been counted, at each node above them.
+    totals: BTreeMap<Node, Entries>,
 }
 
 impl Salvage {
@@ -52,12 +63,9 @@ impl Salvage {
         disk.delete_prefix(&Space::Charter.key(&[]));
         self.charter.save(disk);
         MergedTables::copy(scratch, disk);
-        let others =
-            [Space::Edge, Space::Summaries, Space::Withheld, Space::Overlay, Space::Overlaid];
-        for space in LEDGER_SPACES.into_iter().chain(others) {
-            disk.delete_prefix(&space.key(&[]));
-        }
-        Tree::erase(disk);
+        LEDGER_SPACES.into_iter().for_each(|space| disk.delete_prefix(&space.key(&[])));
+        Self::erase_own_and_heard(disk);
+        disk.put(&restored_key(), &[1]);
     }
 
     /// Gives a keeper of `ledger`, once that is copied, the batches that only other snapshots hold.
@@ -65,6 +73,46 @@ impl Salvage {
     pub fn add_batches(&self, ledger: LedgerId, disk: &mut dyn Storage) {
         let batches = self.batches.values().filter(|batch| batch.id.ledger == ledger);
         batches.for_each(|batch| store_if_new(batch, disk));
+    }
+
+    /// Counts `ledger` as its keepers will, once the charter is final. Call it once for each ledger,
+    /// with a `copy` of its snapshot that is of no use afterwards.
+    pub fn count(
+        &mut self,
+        ledger: LedgerId,
+        tuning: Tuning,
+        copy: &mut dyn Storage,
+    ) -> Result<(), OpenError> {
+        let charter = &self.charter;
+        let &keeper =
+            charter.layout.keepers(ledger).first().ok_or(OpenError::Damaged("charter"))?;
+        Self::erase_own_and_heard(copy);
+        self.add_batches(ledger, copy);
+        let mut cells = Cells::new(Arc::new(charter.versions.vocabulary()), 0);
+        cells.set_date(charter.date);
+        let mut tree = Tree::open(cells, &charter.layout, keeper, tuning, copy)?;
+        count_stored(ledger, &charter.seals, &mut tree, copy)?;
+        tree.add_ledger_to(ledger, &mut self.totals);
+        Ok(())
+    }
+
+    /// Gives a prepared disk the totals of the [counted](Self::count) ledgers that `seat` does not keep.
+    pub fn add_totals(&self, seat: EdgeId, tuning: Tuning, disk: &mut dyn Storage) {
+        for node in Shape::new(&self.charter.layout, tuning.fan_out).siblings(seat) {
+            if let Some(entries) = self.totals.get(&node) {
+                Tree::store(node, entries, disk);
+            }
+        }
+    }
+
+    /// Takes off a snapshot who its edge was, and what that had heard of other ledgers.
+    fn erase_own_and_heard(disk: &mut dyn Storage) {
+        for space in
+            [Space::Edge, Space::Summaries, Space::Withheld, Space::Overlay, Space::Overlaid]
+        {
+            disk.delete_prefix(&space.key(&[]));
+        }
+        Tree::erase(disk);
     }
 }
 

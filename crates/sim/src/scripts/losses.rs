@@ -1,6 +1,6 @@
 //! Sealed ledgers and restored clusters, in the cases that random search misses.
 
-use driftwood_protocol::{Charter, LedgerId};
+use driftwood_protocol::LedgerId;
 
 use super::*;
 
@@ -41,8 +41,6 @@ fn a_keeper_in_doubt_that_counts_past_a_gap_gets_what_its_mates_have() -> Result
     let routes = world.isolate(A);
     world.wipe(A);
     world.run_for(1000)?;
-    let charter = Charter { restoration: 1, ..Charter::default() };
-    world.ask(A, Request::Amend(charter.into()))??;
     fold_a_probe(&mut world)?;
     assert_eq!(world.status(A).ledgers[0].gaps, 1, "the script has gone astray");
     world.network.mend(&routes);
@@ -113,6 +111,28 @@ fn after_a_restore_no_count_is_masked_by_what_a_later_snapshot_had_heard() -> Re
         world.restore_edge(edge, &mut snapshots)?;
     }
     world.count_exactly_at(&[A])
+}
+
+#[test]
+fn each_restored_edge_has_the_totals_of_every_ledger_before_it_hears_from_any() -> Result<()> {
+    let mut world = settled_with(9, Tuning { fan_out: 2, ..Tuning::default() })?;
+    let keepers = [0, 3, 6].map(EdgeId);
+    world.count_exactly_at(&keepers)?;
+    world.run_for(5000)?;
+    let backed_up = world.read_edge(A)?.levels;
+    let mut snapshots = keepers.map(|edge| world.node(edge).disk.backup());
+    for edge in world.layout.edges() {
+        world.kill(edge);
+        world.isolate(edge);
+    }
+    for edge in world.layout.edges() {
+        world.restore_edge(edge, &mut snapshots)?;
+    }
+    world.run_for(2000)?;
+    for edge in world.layout.edges() {
+        assert_eq!(world.read_edge(edge)?.levels, backed_up, "edge {edge}");
+    }
+    Ok(())
 }
 
 #[test]

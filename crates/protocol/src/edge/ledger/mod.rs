@@ -39,6 +39,7 @@ use recovery::given_up::GivenUp;
 pub(super) use recovery::given_up::MarksMessage;
 use recovery::pact::Pact;
 pub(super) use recovery::pact::PactMessage;
+pub(super) use recovery::restored::count_stored;
 use replication::backlog_age::ArrivalsByRound;
 use replication::copying::Recopy;
 pub(super) use replication::exchange::{Holding, Offered};

@@ -6,10 +6,12 @@
 //!
 //! Cost: each report that has news is written as it came, in a commit that reads need anyway.
 
+use std::collections::BTreeMap;
+
 use driftwood_flow::Combine;
 
-use super::{Entries, Node, Slot, Tree};
-use crate::{OpenError, Storage, Tuning, storage::Space, stored};
+use super::{Entries, Node, Slot, Tree, Vector};
+use crate::{LedgerId, OpenError, Storage, Tuning, storage::Space, stored};
 
 /// The log is emptied when it is this many times as long as the records that replaced it last.
 const GROWTH: usize = 4;
@@ -166,10 +168,27 @@ impl Tree {
         let totals = &mut self.nodes[place];
         totals.values.warm(usize::MAX);
         let entries = self.cells.entries(|slot| totals.values.get(slot));
-        let record = stored::encode(&(node, &entries));
-        disk.put(&Space::Tree.key(&[&stored::encode(&node)]), &record);
         totals.is_unsaved = false;
+        Self::store(node, &entries, disk)
+    }
+
+    /// Writes one node's record, and returns its length.
+    pub fn store(node: Node, entries: &Entries, disk: &mut dyn Storage) -> usize {
+        let record = stored::encode(&(node, entries));
+        disk.put(&Space::Tree.key(&[&stored::encode(&node)]), &record);
         record.len()
+    }
+
+    /// Adds the totals of one of this edge's ledgers to the `sums` of its leaf, and of each node above.
+    pub fn add_ledger_to(&mut self, ledger: LedgerId, sums: &mut BTreeMap<Node, Entries>) {
+        for node in Vec::from_iter(self.shape.above(ledger)) {
+            let (entries, mut sum) = (sums.entry(node).or_default(), Vector::default());
+            self.cells.resolve(entries).for_each(|(slot, total)| *sum.entry(slot) = total);
+            for (slot, total) in self.published(ledger.into()).filter(|it| it.1 > 0) {
+                *sum.entry(slot) = self.cells.combine(slot).apply(sum.get(slot), total);
+            }
+            *entries = self.cells.entries(|slot| sum.get(slot));
+        }
     }
 }
 

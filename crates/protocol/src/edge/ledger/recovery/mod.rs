@@ -4,4 +4,5 @@ pub(super) mod adoption;
 pub(super) mod given_up;
 pub(super) mod moving;
 pub(super) mod pact;
+pub(super) mod restored;
 pub(super) mod retained_log;

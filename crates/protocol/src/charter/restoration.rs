@@ -1,0 +1,105 @@
+//! The order of charters: by their restore first, and only then part by part.
+//!
+//! A restore goes back to a backup, so the layouts and tenures after it use the same numbers as those
+//! that it undid. Folders, witnesses and machines that were off still remember the undone ones.
+//!
+//! Invariant: a charter from before a restore changes no seat, ledger, SQL file or link after it.
+//! It only goes on refusing the subjects and the token keys that it refused.
+
+use std::cmp::Ordering;
+
+use driftwood_lattice::Lattice;
+
+use super::Charter;
+
+impl Lattice for Charter {
+    fn merge(&mut self, other: &Self) -> bool {
+        match self.restoration.cmp(&other.restoration) {
+            Ordering::Equal => self.amend(other),
+            Ordering::Greater => self.amend(&other.lasting()),
+            Ordering::Less => {
+                let lasting = self.lasting();
+                self.clone_from(other);
+                self.amend(&lasting);
+                true
+            }
+        }
+    }
+}
+
+impl Charter {
+    /// The parts that no restore undoes.
+    pub fn lasting(&self) -> Self {
+        Self {
+            keys: self.keys.lasting(),
+            revoked: self.revoked.clone(),
+            endorsements: self.endorsements.lasting(),
+            ..Self::default()
+        }
+    }
+
+    /// Accepts tokens that `key` signs too. It comes after every key from before the last restore,
+    /// including those that this charter has never heard of.
+    pub fn add_token_key(&mut self, key: &str) {
+        let restored_s = u32::try_from(self.restoration / 1000).unwrap_or(u32::MAX);
+        self.keys.add_token_key_from(restored_s.min(u32::MAX - u32::from(u16::MAX)), key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_lattice::laws;
+
+    use super::*;
+    use crate::{EdgeId, Endorsement, Layout, MemberRecord};
+
+    fn endorsed(mut charter: Charter) -> Charter {
+        let subject = charter.guarded_parts();
+        charter.endorsements.merge(&Endorsement { proof: subject.clone(), subject }.into());
+        charter
+    }
+
+    fn backed_up() -> Charter {
+        let mut charter = Charter::from(Layout::for_edges(6));
+        charter.add_token_key("leaked");
+        endorsed(charter)
+    }
+
+    fn undone() -> Charter {
+        let mut charter = backed_up();
+        charter.layout = charter.layout.without(EdgeId(5)).unwrap();
+        charter.keys.expelled.insert(EdgeId(5));
+        charter.roster.raise(EdgeId(1), &MemberRecord { tenure: 1 << 32, ..Default::default() });
+        (charter.keys.generation, charter.keys.generation_floor) = (1, 1);
+        charter.secrets.add_seal_key("seal");
+        charter.add_token_key("second");
+        charter.keys.drop_token_keys_before("second");
+        charter.revoked.revoke("thief", 100);
+        endorsed(charter)
+    }
+
+    fn restored() -> Charter {
+        Charter { restoration: 1_000_000, ..backed_up() }
+    }
+
+    #[test]
+    fn a_charter_from_before_a_restore_gives_only_its_refusals_and_they_spread() {
+        let merged = undone().joined(&restored());
+        let heard = restored().joined(&restored().vet(&merged, |it| it.proof == it.subject));
+        assert_eq!(heard, merged);
+        assert_eq!(heard.era(), restored().era());
+        assert!(heard.keys.expelled.is_empty() && heard.secrets.is_empty());
+        assert_eq!(heard.keys.generation_floor, 0);
+        assert!(heard.keys.token_keys().eq(["second"]) && heard.revoked.contains("thief"));
+        let again = Charter { restoration: 2_000_000, ..undone() };
+        laws::check(&[backed_up(), undone(), restored(), again]).unwrap();
+    }
+
+    #[test]
+    fn a_rotation_after_a_restore_drops_the_keys_that_the_backup_never_had() {
+        let mut charter = restored();
+        charter.add_token_key("new");
+        charter.keys.drop_token_keys_before("new");
+        assert!(charter.joined(&undone()).keys.token_keys().eq(["new"]));
+    }
+}
