@@ -452,6 +452,11 @@ fn describe(progress: &Progress) -> Option<String> {
             let (ledgers, edges): (Vec<_>, Vec<_>) = copies.iter().copied().unzip();
             format!("{} to be whole at {}", listed("ledger", &ledgers), listed("edge", &edges))
         }
+        Progress::Spares(edges) => format!(
+            "{} to start and catch up, or ledgers would have too few keepers; \
+             `{driftwood} cluster retire --gone` each that never will",
+            listed("edge", edges)
+        ),
         Progress::Retiree(edge) => format!("edge {edge} to answer; if it never will, add --gone"),
         Progress::Handover(edge) => {
             format!("edge {edge} to hand over what it holds, until two keepers have all of it")

@@ -100,6 +100,8 @@ pub enum Progress {
     Keepers(Vec<EdgeId>),
     /// These keepers, to have these ledgers whole.
     Copies(Vec<(LedgerId, EdgeId)>),
+    /// One of these edges, which are joining or away, to catch up. Ledgers would have too few keepers.
+    Spares(Vec<EdgeId>),
     /// The edge that is to retire, to answer.
     Retiree(EdgeId),
     /// The retired edge, to hand over what it holds.
@@ -155,6 +157,9 @@ impl Coordinator {
                 audience.extend(layout.ledgers_of(edge).flat_map(|it| layout.keepers(it)));
             }
             audience.extend(layout.unsettled().into_iter().map(|(_, edge)| edge));
+            if let Goal::Retire { edge, .. } = self.goal {
+                audience.extend(layout.spares_for(edge));
+            }
         }
         audience
     }
@@ -251,14 +256,29 @@ impl Coordinator {
             let is_last = |&ledger: &LedgerId| !heard.values().any(|it| has_past(it, ledger));
             return match layout.ledgers_of(edge).find(is_last) {
                 Some(ledger) => Err(CoordinatorError::LastCopy(edge, ledger)),
-                None => Ok(layout.without(edge)?.into()),
+                None => Ok(self.take_off(edge, true, heard)?),
             };
         }
         Ok(match testimony {
             None => Step::Wait(Progress::Retiree(edge)),
             // One change at a time, so that the two keepers of a pact never leave together.
-            _ => self.settle(heard).map_or_else(|| layout.retiring(edge).map(Step::from), Ok)?,
+            _ => self.settle(heard).map_or_else(|| self.take_off(edge, false, heard), Ok)?,
         })
+    }
+
+    /// Moves the ledgers of `edge` to others, which may be spares. It waits for a spare that is silent,
+    /// rather than leave a ledger with fewer copies.
+    fn take_off(&self, edge: EdgeId, is_gone: bool, heard: &Heard) -> Result<Step, LayoutError> {
+        let is_ready = |edge: &EdgeId| heard.get(edge).is_some_and(|it| it.is_caught_up);
+        let (ready, silent): (Vec<_>, Vec<_>) =
+            self.charter.layout.spares_for(edge).into_iter().partition(is_ready);
+        let layout = self.charter.layout.served_by(&ready);
+        // The copies of an edge that is gone are lost already. But a lone keeper would call one disk safe.
+        let keepers_min = if is_gone { 2 } else { Layout::KEEPERS.into() };
+        if !silent.is_empty() && layout.serving_beside(edge) < keepers_min {
+            return Ok(Step::Wait(Progress::Spares(silent)));
+        }
+        if is_gone { layout.without(edge) } else { layout.retiring(edge) }.map(Step::from)
     }
 
     fn succeed(&self, sealed: LedgerId, heard: &Heard) -> Result<Step, CoordinatorError> {
@@ -329,5 +349,25 @@ mod tests {
         let goal = Goal::Retire { edge: EdgeId(5), may_be_gone: true };
         let progress = Coordinator::new(goal, layout.into(), 0).hear(&testimonies);
         assert_eq!(progress, Ok(Progress::Keepers(vec![EdgeId(4)])));
+    }
+
+    #[test]
+    fn a_retirement_takes_a_joining_edge_or_waits_for_it_rather_than_shrink_a_ledger() {
+        let layout = Layout::for_edges(3).enlisting(vec![String::new()]).unwrap();
+        let testimonies = Vec::from_iter(layout.edges().map(|edge| Testimony {
+            edge,
+            disk_incarnation: 0,
+            charter: layout.clone().into(),
+            is_caught_up: true,
+            may_vote: true,
+            ledgers: layout.ledgers_of(edge).map(|it| (it, LedgerCopy::Whole)).collect(),
+            has_handed_over: false,
+        }));
+        let goal = Goal::Retire { edge: EdgeId(0), may_be_gone: false };
+        let mut coordinator = Coordinator::new(goal, layout.into(), 0);
+        assert!(coordinator.audience().contains(&EdgeId(3)));
+        assert_eq!(coordinator.hear(&testimonies[..3]), Ok(Progress::Spares(vec![EdgeId(3)])));
+        while coordinator.hear(&testimonies) == Ok(Progress::Moving) {}
+        assert!(coordinator.charter().layout.staying(LedgerId(0)).eq([1, 2, 3].map(EdgeId)));
     }
 }

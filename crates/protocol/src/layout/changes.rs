@@ -19,9 +19,27 @@ impl Layout {
 
     /// With ledgers for those of `edges` that are joining.
     pub fn admitting(&self, edges: &[EdgeId]) -> Self {
-        let mut next = self.successor();
-        edges.iter().for_each(|&edge| next.advance(edge, Stage::Serving));
-        next.rearranged()
+        self.served_by(edges).successor().rearranged()
+    }
+
+    /// As if those of `edges` that are joining or away served. It is no successor, but a step to one.
+    pub(crate) fn served_by(&self, edges: &[EdgeId]) -> Self {
+        let mut layout = self.clone();
+        edges.iter().for_each(|&edge| layout.advance(edge, Stage::Serving));
+        layout
+    }
+
+    /// How many other edges than `edge` serve.
+    pub(crate) fn serving_beside(&self, edge: EdgeId) -> usize {
+        self.edges().filter(|&it| it != edge && self.stage(it) == Some(Stage::Serving)).count()
+    }
+
+    /// The edges that are joining or away, if without them too few could keep the ledgers of `edge`.
+    pub(crate) fn spares_for(&self, edge: EdgeId) -> Vec<EdgeId> {
+        let are_needed = self.ledgers_of(edge).next().is_some()
+            && self.serving_beside(edge) < Self::KEEPERS.into();
+        let is_spare = |&it: &EdgeId| matches!(self.stage(it), Some(Stage::Joining | Stage::Away));
+        self.edges().filter(|it| are_needed && is_spare(it)).collect()
     }
 
     /// With other keepers for the ledgers of `edge`, which stays until they have them.

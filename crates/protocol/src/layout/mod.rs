@@ -133,6 +133,11 @@ impl Layout {
         self.stage(edge) >= Some(Stage::HandingOver)
     }
 
+    /// The edges that have a seat, and have yet to be admitted.
+    pub(crate) fn joining(&self) -> impl Iterator<Item = EdgeId> {
+        self.edges().filter(|&edge| self.stage(edge) == Some(Stage::Joining))
+    }
+
     /// The retired edges that have neither handed over nor been given up.
     pub fn handing_over(&self) -> impl Iterator<Item = EdgeId> {
         let seats = (0..self.edge_count()).map(EdgeId);

@@ -59,7 +59,7 @@ pub(super) struct Repairs {
 struct Coordination {
     began_at: Millis,
     is_alerted: bool,
-    /// Whether the layout has moves to end or to start. It is worked out once, when it has stood long enough.
+    /// Whether the layout has moves to end or to start, or edges to admit. It is worked out once, when it has stood long enough.
     is_untidy: Option<bool>,
     /// Since when a vote has been left unfinished, as by a proposer that died.
     pending_since: Option<Millis>,
@@ -175,8 +175,11 @@ impl Edge {
             None if now < it.poll_at => {}
             None => {
                 // A first layout is the operator's own choice.
-                let is_untidy =
-                    || !layout.unsettled().is_empty() || !layout.better_places().is_empty();
+                let is_untidy = || {
+                    !layout.unsettled().is_empty()
+                        || !layout.better_places().is_empty()
+                        || layout.joining().next().is_some()
+                };
                 let may_tidy = layout.version() > 0 && it.began_at + calm_ms <= now;
                 let wants_tidying = may_tidy && *it.is_untidy.get_or_insert_with(is_untidy);
                 if std::mem::take(&mut it.is_alerted)

@@ -115,7 +115,15 @@ pub(super) fn plan(layout: &Layout, heard: &BTreeMap<EdgeId, Health>, is_calm: b
     if is_calm {
         planner.tidy();
     }
-    Plan { next: planner.draft.finish(layout), waits: planner.waits }
+    let next = planner.draft.finish(layout).or_else(|| admit(layout, heard).filter(|_| is_calm));
+    Plan { next, waits: planner.waits }
+}
+
+/// Ends a `grow` that was interrupted. That places every ledger afresh, so no edge may be silent.
+fn admit(layout: &Layout, heard: &BTreeMap<EdgeId, Health>) -> Option<Layout> {
+    let joining = Vec::from_iter(layout.joining());
+    let are_ready = layout.present().all(|it| heard.get(&it).is_some_and(|it| it.is_caught_up));
+    (!joining.is_empty() && are_ready && layout.is_settled()).then(|| layout.admitting(&joining))
 }
 
 impl Planner<'_> {
@@ -319,5 +327,13 @@ mod tests {
         }
         assert_eq!(next.present().count(), 27);
         assert_eq!(next.present().map(|edge| next.ledgers_of(edge).count()).max(), Some(2));
+    }
+
+    #[test]
+    fn joining_edges_are_admitted_once_every_edge_is_ready() {
+        let layout = Layout::for_edges(1).enlisting(vec![String::new(); 2]).unwrap();
+        assert_eq!(plan(&layout, &answers(&layout, &[2]), true).next, None);
+        let next = plan(&layout, &answers(&layout, &[]), true).next.unwrap();
+        assert_eq!(next.keepers(LedgerId(0)).len(), 3);
     }
 }
