@@ -38,7 +38,7 @@ pub struct LedgerReport {
     /// By how much totals that have outlived their writes stand above its counts, summed over the keys.
     #[serde(default)]
     pub lost: u64,
-    /// The keeper without which the other two fold, in a pact. What they fold has only two disks.
+    /// The keeper without which the other two fold, in a pact.
     #[serde(default)]
     pub left_out: Option<u16>,
     /// Whether it has no trouble, and is not short of its published totals.
@@ -164,7 +164,7 @@ impl LedgerReport {
         } else if let Some(seat) = self.left_out {
             let remedy = if down.is_empty() { "Check the network to that edge." } else { &start };
             format!(
-                "A pact has left out edge {seat}: new counts have only two disks until it is back, \
+                "A pact has left out edge {seat}: new counts have only two keepers until it is back, \
                  and nothing piles up. {remedy}"
             )
         } else if !down.is_empty() && self.folding {

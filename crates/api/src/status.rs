@@ -149,7 +149,7 @@ pub struct LedgerStatus {
     /// They may be totals of several ledgers together. They hide as many later updates.
     #[serde(default)]
     pub lost: u64,
-    /// The keeper without which a pact folds now. What it folds has only two disks.
+    /// The keeper without which a pact folds now.
     #[serde(default)]
     pub left_out: Option<u16>,
     /// Its writes are not called safe until it is sealed or restored, as it is `destroyed`.

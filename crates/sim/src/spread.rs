@@ -26,9 +26,11 @@ pub(super) struct Spread {
     pub holders: BTreeSet<EdgeId>,
     /// The seats that have lost a disk with it, since three keepers last held it.
     lost: BTreeSet<EdgeId>,
-    /// How many of three keepers it was folded without, for a pact or in a small cluster, until
-    /// three hold it. Each counts as a lost disk.
+    /// How many of three keepers it was folded without, in a cluster of one or two, until three hold it.
+    /// Each counts as a lost disk. A pact excuses nothing.
     left_out: usize,
+    /// It had more disks before the cluster shrank.
+    has_shrunk: bool,
     /// At some time enough disks were lost or given up for a total to have outlived it.
     pub may_be_outlived: bool,
 }
@@ -38,6 +40,16 @@ impl Spread {
     pub fn may_be_published(&self) -> bool {
         self.holders.len() >= DISKS
             || self.holders.union(&self.lost).count() + self.left_out >= DISKS
+    }
+
+    /// The same, but that a small cluster which has lost nothing shows a newcomer no total without its writes.
+    fn may_be_shown_elsewhere(&self) -> bool {
+        let has_left_its_keepers = self.holders.len() + self.left_out > DISKS;
+        self.may_be_published()
+            && (self.left_out == 0
+                || has_left_its_keepers
+                || self.has_shrunk
+                || !self.lost.is_empty())
     }
 }
 
@@ -58,6 +70,7 @@ impl World {
                 if !are_lost && self.layout.ledgers().any(|it| it == stamp.ledger) {
                     let keepers = self.layout.keepers(stamp.ledger).len();
                     spread.left_out = spread.left_out.max(DISKS.saturating_sub(keepers));
+                    spread.has_shrunk |= keepers < DISKS;
                 }
             }
             if is_held && spread.holders.insert(seat) {
@@ -72,8 +85,7 @@ impl World {
         }
     }
 
-    /// Notes the updates that `seat` has folded with fewer than three keepers. A pact alone excuses
-    /// nothing: it is in force long before its keepers fold by themselves.
+    /// Notes the updates that `seat` has folded in a ledger with fewer than three keepers.
     pub fn note_left_out(&mut self, seat: EdgeId) {
         let EdgeNode { process: Some(Process { edge, .. }), short_books, .. } =
             &mut self.edges[usize::from(seat.0)]
@@ -85,14 +97,11 @@ impl World {
         // It may have folded, and then heard of a new layout or ended its pact, in one transaction.
         let before = std::mem::replace(short_books, books);
         for book in before.iter().chain(&*short_books) {
-            let left_out = DISKS - (1 + book.mates.len()).min(2);
+            let left_out = DISKS.saturating_sub(1 + book.mates.len());
             for claim in &mut self.record.claims {
                 let Some(stamp) = claim.stamp().filter(|it| it.ledger == book.id) else { continue };
                 let spread = &mut claim.spread;
-                let has_all = book.partner.is_some()
-                    && book.mates.iter().all(|it| spread.holders.contains(it));
                 if spread.left_out < left_out
-                    && !has_all
                     && edge.has_folded(stamp.ledger, stamp.writer, stamp.seq)
                 {
                     spread.left_out = left_out;
@@ -121,7 +130,7 @@ impl World {
         for claim in &self.record.claims {
             let Effect::Adds(place, added) = claim.effect else { continue };
             let spread = &claim.spread;
-            if spread.may_be_published()
+            if spread.may_be_shown_elsewhere()
                 || spread.holders.contains(&edge)
                 || spread.may_be_outlived
                 || self.record.shares_stamp(claim)

@@ -133,7 +133,7 @@ fn the_mates_of_a_dead_keeper_fold_without_it_even_after_one_is_wiped() {
     add_singly(&site.desk.profile(), 0, 2400);
     eventually(|| site.ledger(0)["unfolded_batches"] == 0);
     site.desk.fails("status", "Of 1 ledger: 1 short of copies, 0 not folding.");
-    site.desk.fails("status", "A pact has left out edge 2: new counts have only two disks");
+    site.desk.fails("status", "A pact has left out edge 2: new counts have only two keepers");
     site.desk.fails("status", "nothing piles up. Start edge 2, or if it is gone");
 
     for seat in [0, 1] {

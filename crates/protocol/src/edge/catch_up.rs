@@ -370,7 +370,7 @@ impl CatchUp {
     pub fn on_answer(
         &mut self,
         from: EdgeId,
-        answer: Answer,
+        mut answer: Answer,
         state: &mut State,
         io: &mut Io,
     ) -> Result<(), WireError> {
@@ -389,12 +389,18 @@ impl CatchUp {
             self.requested.insert(from);
             return Ok(());
         }
+        if answer.ledgers.iter().any(|it| state.ledgers.must_ask_again(from, it)) {
+            self.requested.insert(from);
+            return Ok(());
+        }
         state.tree.hear(&answer.totals, io.disk);
         state.own_adds.hear(&answer.bounds, &mut state.ledgers, &mut state.tree, io);
         for (ledger, summary) in &answer.summaries {
             state.ledgers.keep_summary(*ledger, summary, &mut state.tree, io);
         }
-        answer.ledgers.iter().for_each(|a| state.ledgers.adopt(from, a, &mut state.tree, io));
+        for folded in std::mem::take(&mut answer.ledgers) {
+            state.ledgers.adopt(from, folded, &mut state.tree, io);
+        }
         state.ledgers.hear_proofs(&answer.proofs, &mut state.tree.cells, io.disk);
         if let Some(disk_incarnations) = &answer.disk_incarnations {
             state.roll_call.on_disk_incarnations(from, disk_incarnations, true, io);
@@ -533,6 +539,9 @@ pub(super) fn answer(
             answer.totals = tree.differences(&ask.totals);
             answer.bounds = Bounds::beyond_tree(ledgers, tree);
             answer.ledgers = ledgers.answer(from, &ask.ledgers, tree, io);
+            if ask.carried_from.is_some() {
+                answer.ledgers.extend(ledgers.copies_for(from, tree, io));
+            }
             answer.summaries = ledgers.answer_summaries(&ask.summaries, io.disk);
         }
         io.links.send_totals(from, Message::Answer(answer));

@@ -344,7 +344,9 @@ impl Message {
             Self::Ask(_) => Some(Topic::Ask),
             Self::DiskIncarnations { .. } => Some(Topic::DiskIncarnations),
             Self::Absences(..) => Some(Topic::Absences),
-            Self::Marks(ledger, MarksMessage::Folded(_)) => Some(Topic::GivenUp(*ledger)),
+            Self::Marks(ledger, MarksMessage::Folded(_) | MarksMessage::Copy(_)) => {
+                Some(Topic::GivenUp(*ledger))
+            }
             Self::Summary(ledger, _) => Some(Topic::Summary(*ledger)),
             Self::Gathered(_) => Some(Topic::Gathered),
             Self::SpoolPage(page) => Some(Topic::Spool(page.ledger)),

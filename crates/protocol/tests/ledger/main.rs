@@ -5,6 +5,7 @@
 
 mod keeper;
 mod model;
+mod third_copy;
 
 use keeper::{Batch, Rule};
 use model::{EXACT, JOINED, Ledger, WHOLE};

@@ -107,6 +107,20 @@ fn a_keeper_that_a_pact_left_out_copies_what_was_folded_without_it() -> Result<(
 }
 
 #[test]
+fn what_a_pair_has_folded_is_exported_though_it_loses_both_disks() -> Result<()> {
+    let mut world = exporting(6, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+    let routes = world.isolate(C);
+    world.add_at(A)?;
+    world.run_for(12_000)?;
+    assert_eq!([A, B, C].map(|edge| world.spooled(edge)), [1, 1, 0]);
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.run_for(20_000)?;
+    assert_eq!([A, B, C].map(|edge| world.spooled(edge)), [1; 3]);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
 fn a_wiped_keeper_waits_for_an_update_that_its_mate_has_yet_to_fold() -> Result<()> {
     let mut world = exporting(3, Tuning::default())?;
     // Only B hears from both mates, so only B folds.

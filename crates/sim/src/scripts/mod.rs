@@ -29,6 +29,7 @@ mod slices;
 mod slow;
 mod staleness;
 mod tables;
+mod third_copies;
 mod tokens;
 mod waits;
 mod waves;

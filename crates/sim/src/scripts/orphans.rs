@@ -46,8 +46,12 @@ impl World {
     }
 
     pub(super) fn lose_its_disks(&mut self, loss: Loss) {
-        let stand_ins = if loss == Loss::Three { self.carriers() } else { Vec::new() };
-        [A, B].into_iter().chain(stand_ins).for_each(|edge| self.wipe(edge));
+        let others = match loss {
+            Loss::Two => Vec::new(),
+            Loss::Three => self.carriers(),
+            Loss::Pact => self.holders_of_a_copy(),
+        };
+        [A, B].into_iter().chain(others).for_each(|edge| self.wipe(edge));
     }
 
     /// Leaves a total of 5 on the edges that are not `deaf`, whose batch has died with three disks.
@@ -89,7 +93,7 @@ pub(super) enum Loss {
     Two,
     /// The stand-in's too.
     Three,
-    /// A's and B's, which have folded the add without a third copy.
+    /// A's and B's, which have folded the add, and that of the edge with a copy of their book.
     Pact,
 }
 
@@ -209,11 +213,9 @@ fn an_add_is_held_back_from_the_moment_that_its_keeper_hears_a_lost_total() -> R
         // Only one edge keeps the total, and it is away while the keepers recover.
         let mut world = loss.cluster(6)?;
         let routes = world.spread_a_total_of(5, &[C, D])?;
-        let last = if world.carriers().contains(&F) { E } else { F };
+        let last =
+            if [world.carriers(), world.holders_of_a_copy()].concat().contains(&F) { E } else { F };
         world.lose_its_disks(loss);
-        if loss == Loss::Pact {
-            world.wipe(E);
-        }
         let away = world.isolate(last);
         world.network.mend(&routes);
         world.run_for(8000)?;

@@ -233,7 +233,8 @@ fn a_surviving_write_passes_for_a_lost_one_that_no_survivor_has_heard_of() -> Re
         }
         world.run_for(10_000)?;
         assert_eq!(world.read_level(E, "impressions")?, 5, "the script has gone astray");
-        [A, B, D].into_iter().for_each(|edge| world.wipe(edge));
+        world.lose_its_disks(Loss::Pact);
+        world.wipe(D);
         let arriving = Vec::from_iter(arriving.into_iter().filter(|&it| it != (arrives_from, A)));
         world.network.mend(&[deaf, arriving, staying].concat());
         assert_eq!((world.visit(&[C; 8])?, world.impressions()?), (Stage::Folded, vec![5; 6]));
@@ -349,6 +350,8 @@ fn an_adds_own_copy_at_the_carrier_that_took_it_does_not_pass_for_the_lost_write
 #[test]
 fn an_add_that_a_wiped_mate_adopts_does_not_pass_for_the_lost_write() -> Result<()> {
     let (mut world, away) = super::orphans::while_the_search_waits(Loss::Pact)?;
+    // Until then they fold nothing, since the edge that is away may have a copy of their book.
+    [A, B].into_iter().try_for_each(|edge| world.ask(edge, Request::StopWaiting).map(drop))?;
     assert_eq!(world.add_and_visit(7, &[C, C])?, Stage::Saved);
     assert_eq!(world.status(C).ledgers[0].unfolded_batches, 0, "the script has gone astray");
     world.wipe(A);

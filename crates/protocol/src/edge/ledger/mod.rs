@@ -50,7 +50,7 @@ use visibility::withheld::Withheld;
 
 use super::{
     Io, Tuning,
-    links::Links,
+    links::{Links, Neighbours},
     tree::{Entries, Node, Tree},
     tuning::{DETOUR_MS, RETRY_MS},
 };
@@ -71,6 +71,8 @@ const LISTED_MAX: usize = 4096;
 pub(super) struct Ledgers {
     me: EdgeId,
     layout: Layout,
+    /// Of its [quorum](super::quorum).
+    members: BTreeSet<EdgeId>,
     /// The layout has no other keeper, and is known not to be an old one. Then saved is safe.
     is_alone: bool,
     tuning: Tuning,
@@ -78,6 +80,8 @@ pub(super) struct Ledgers {
     given_up: BTreeMap<LedgerId, GivenUp>,
     pending: PendingLog,
     barrier: Barrier,
+    /// The batches that are not folded until a stand-in has them.
+    awaiting_stand_in: BTreeSet<BatchId>,
     /// Of the batches that the present message has brought.
     enclosed_edits: Vec<bytes::Bytes>,
     merging: Merging,
@@ -142,6 +146,9 @@ impl Ledgers {
             book.seal = seals.get(&ledger).filter(|_| book.past == Past::Sealed).cloned();
             book.recount(&mut pending, tree, io.disk);
             book.load_orphans(tree, io.disk)?;
+            book.presume_bare();
+            // If it is still catching up, it has forgotten whether a mate was in doubt too.
+            book.third_copy.is_awaited = vouched;
             if !vouched {
                 book.pact = Pact::None;
                 book.await_mates();
@@ -157,6 +164,7 @@ impl Ledgers {
         }
         let mut ledgers = Self {
             me,
+            members: Neighbours::new(&layout, &tree.shape, me).members,
             layout,
             is_alone,
             tuning,
@@ -164,6 +172,7 @@ impl Ledgers {
             given_up,
             pending,
             barrier: Barrier::default(),
+            awaiting_stand_in: BTreeSet::new(),
             enclosed_edits: Vec::new(),
             merging: Merging::default(),
             former: Withheld::default(),
@@ -385,13 +394,17 @@ impl Ledgers {
         if self.is_unfounded() {
             return;
         }
+        if self.barrier.is_exposed(id) && self.needs_stand_in(id.ledger, io) {
+            self.awaiting_stand_in.insert(id);
+            return;
+        }
         let Some(book) = self.books.get_mut(&id.ledger) else { return };
         let mates = book.mates.clone();
         for spent in book.fold(id, &mut self.pending, &mut tree.cells, io) {
             self.cancel(spent, mates.iter().copied());
             // A lone batch is dropped too, if the same updates have been folded from another.
             self.release(spent, tree, io.disk);
-            self.announce_durable(spent, io);
+            self.note_folded(spent, io);
         }
     }
 
@@ -407,6 +420,7 @@ impl Ledgers {
                     .for_each(|it| it.counted_by.retain(|&it| it != peer));
             }
         }
+        self.books.values_mut().for_each(|it| it.third_copy.forget_holder(peer));
         for book in self.books.values_mut().filter(|book| book.mates.contains(&peer)) {
             book.void_pledges();
             if book.is_destroyed() {
@@ -537,9 +551,18 @@ impl Ledgers {
             .collect()
     }
 
-    pub fn adopt(&mut self, mate: EdgeId, answer: &FoldedAnswer, tree: &mut Tree, io: &mut Io) {
+    /// See [`Book::must_ask_again`].
+    pub fn must_ask_again(&mut self, mate: EdgeId, answer: &FoldedAnswer) -> bool {
+        let book = self.books.get_mut(&answer.ledger).filter(|_| !answer.behind.is_empty());
+        book.is_some_and(|it| it.must_ask_again(mate, answer))
+    }
+
+    pub fn adopt(&mut self, mate: EdgeId, answer: FoldedAnswer, tree: &mut Tree, io: &mut Io) {
+        if !self.is_keeper(mate, answer.ledger) {
+            return self.note_offered(mate, answer);
+        }
         let Some(book) = self.books.get_mut(&answer.ledger) else { return };
-        book.adopt(mate, answer, &mut self.pending, tree, io);
+        book.adopt(mate, &answer, &mut self.pending, tree, io);
         if !book.ahead.is_empty() {
             // This may be a backup from a pact whose two disks were lost. The mates have then folded
             // on without what the pair had, and only those batches can bring the books together.
@@ -567,15 +590,39 @@ impl Ledgers {
 
     /// Folds what was held up while a book awaited its mates, its past or a pact.
     fn close_books(&mut self, catching_up: bool, tree: &mut Tree, io: &mut Io) {
+        let settled = if catching_up { Vec::new() } else { self.adopt_copies(tree, io) };
+        let in_pacts = self.books.values().filter(|it| it.pact != Pact::None).map(|it| it.id);
+        let with_stand_ins =
+            Vec::from_iter(in_pacts.filter(|&it| !self.outsiders(it, io).is_empty()));
         let closed = self.books.values_mut().filter_map(|book| {
             let is_traced = !catching_up && book.trace_past(tree, io);
             let is_closed = book.close(&mut tree.cells, io);
             let is_full = self.pending.weight_bytes(book.id) > self.tuning.unfolded_bytes;
-            let is_freed = book.mind_pact(is_full, &mut tree.cells, io);
+            let ledger = book.id;
+            let can_fold = |partner, arrivals| {
+                let held = self
+                    .pending
+                    .of_ledger(ledger)
+                    .filter_map(|id| Some((id, self.pending.get(id)?)));
+                held.filter(|(_, it)| it.arrival < arrivals && !it.counted.is_empty()).all(
+                    |(id, it)| {
+                        let must_wait =
+                            self.barrier.is_exposed(id) && with_stand_ins.contains(&ledger);
+                        it.counted_by.contains(&partner) && !must_wait
+                    },
+                )
+            };
+            let earlier = (self.pending.arrivals, can_fold);
+            let is_freed = book.mind_pact(is_full, earlier, &mut tree.cells, io);
             (is_traced || is_closed || is_freed).then_some(book.id)
         });
-        for ledger in Vec::from_iter(closed) {
+        for ledger in Vec::from_iter(closed.chain(settled)) {
             self.fold_all(ledger, tree, io);
+        }
+        let needy = Vec::from_iter(self.books.keys().filter(|&&it| self.needs_stand_in(it, io)));
+        let is_over = |id: &BatchId| !needy.contains(&&id.ledger) || !self.barrier.is_exposed(*id);
+        for id in Vec::from_iter(self.awaiting_stand_in.extract_if(.., is_over)) {
+            self.fold(id, tree, io);
         }
     }
 

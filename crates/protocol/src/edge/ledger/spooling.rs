@@ -84,7 +84,8 @@ impl Ledgers {
     }
 
     pub fn on_spool_page(&mut self, from: EdgeId, page: &SpoolPage, io: &mut Io) {
-        if let Some(book) = self.books.get_mut(&page.ledger) {
+        let held = self.given_up.get_mut(&page.ledger).map(|it| &mut it.book);
+        if let Some(book) = self.books.get_mut(&page.ledger).or(held) {
             book.refill.on_page(from, page, io);
         }
     }

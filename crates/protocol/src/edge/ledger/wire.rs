@@ -23,6 +23,7 @@ fields!(Batch => proto::Batch { id: needed, chain, body, edits, under });
 fields!(Holding => proto::Holding {
     id: needed, on_disk, standing, folded: defaulted, is_evidence, admissions: defaulted,
     is_destroyed, is_unpublished, may_be_hidden, in_doubt, totals: maybe_opaque, is_undecided, under,
+    is_copied,
 });
 fields!(Admissions => proto::Admissions { of_batch, of_others });
 fields!((BatchId, Runs) => proto::BatchRuns { id: needed, runs });
@@ -135,6 +136,11 @@ impl Wire for MarksMessage {
             Self::Reached { nonce } => marks::Message::Reached(*nonce),
             Self::Want(ask) => marks::Message::Want(write(ask)),
             Self::Folded(answer) => marks::Message::Folded(write(answer)),
+            Self::Copy(answer) => marks::Message::Copy(write(answer)),
+            Self::Copied { nonce, lacked } => marks::Message::Copied(proto::Copied {
+                nonce: *nonce,
+                lacked: opaque::write(lacked),
+            }),
         })
     }
 
@@ -146,6 +152,10 @@ impl Wire for MarksMessage {
             marks::Message::Reached(nonce) => Self::Reached { nonce },
             marks::Message::Want(ask) => Self::Want(read(ask)?),
             marks::Message::Folded(answer) => Self::Folded(read(answer)?),
+            marks::Message::Copy(answer) => Self::Copy(read(answer)?),
+            marks::Message::Copied(it) => {
+                Self::Copied { nonce: it.nonce, lacked: opaque::read(it.lacked)? }
+            }
         })
     }
 }

@@ -95,6 +95,8 @@ struct Withheld {
 /// Whether a message with totals may leave.
 pub(super) enum Clearance {
     Held,
+    /// It could never go, and would stand in the way of the next.
+    Dropped,
     /// Every write under them is on three disks.
     Free,
     /// Those that are not are on the receiver's, or are enclosed.
@@ -390,6 +392,7 @@ impl Links {
                 }
                 // The client that waited for it has been answered without.
                 Clearance::Held if held.message.topic().is_none() && waited_ms >= REQUEST_MS => {}
+                Clearance::Dropped => {}
                 Clearance::Held => self.withheld.push(held),
             }
         }

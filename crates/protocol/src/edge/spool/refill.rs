@@ -179,8 +179,13 @@ impl Refill {
             }
         }
         if self.scans.values().all(|scan| scan.is_done) {
-            Log::open(self.ledger, io.disk).forget_gaps(io.disk);
-            self.has_gaps = false;
+            self.give_up(io.disk);
+        }
+    }
+
+    pub fn give_up(&mut self, disk: &mut dyn Storage) {
+        if std::mem::take(&mut self.has_gaps) {
+            Log::open(self.ledger, disk).forget_gaps(disk);
         }
     }
 

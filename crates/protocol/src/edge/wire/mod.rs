@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// What this release announces in every message.
-const FEATURES: &[Feature] = &[Feature::RisesV1];
+const FEATURES: &[Feature] = &[Feature::RisesV1, Feature::BookCopies];
 
 pub(super) struct Decoded {
     pub envelope: Envelope,

@@ -30,6 +30,7 @@ use super::{
     loss::unproven::Unproven,
     recovery::adoption::Closing,
     recovery::pact::{Pact, Talks},
+    recovery::third_copy::ThirdCopy,
     spooling::spool_folded,
     visibility::showing::Unshown,
     visibility::withheld::Withheld,
@@ -72,6 +73,7 @@ pub(super) struct Book {
     /// How much of what it folds meanwhile it keeps as batches too.
     pub retained_bytes: usize,
     pub talks: Talks,
+    pub third_copy: ThirdCopy,
     folded_marks: Marks,
     folded_totals: Totals,
     /// If the ledger is sealed. The applied totals then include an old summary's, and the folded do not.
@@ -228,6 +230,7 @@ impl Book {
             pact: Pact::None,
             behind: BTreeSet::new(),
             talks: Talks::new(io),
+            third_copy: ThirdCopy::default(),
             folded_marks: Marks::dense(),
             folded_totals: Totals::default(),
             seal: None,
@@ -522,7 +525,7 @@ impl Book {
         cells: &mut Cells,
         io: &mut Io,
     ) -> Vec<BatchId> {
-        let may_fold = self.awaited.is_empty() && self.may_fold() && self.talks.pursued.is_empty();
+        let may_fold = !self.is_in_doubt() && self.may_fold() && self.talks.pursued.is_empty();
         if !may_fold || pending.get(id).is_none() {
             return Vec::new();
         }

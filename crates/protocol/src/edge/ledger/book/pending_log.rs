@@ -61,6 +61,8 @@ pub(in crate::edge::ledger) struct Held {
     pub counted_by: Vec<EdgeId>,
     /// For a carried batch, the keeper that is being asked about it.
     pub asking: Option<EdgeId>,
+    /// For a carried batch, a keeper whose [third copy](crate::edge::ledger::recovery::third_copy) has it.
+    pub copied_by: Option<EdgeId>,
     /// How often the answer has been "not yet".
     pub waits: u8,
     /// It is asked about more often than the other waiting batches of its ledger.

@@ -80,6 +80,11 @@ pub(in crate::edge) struct FoldedAnswer {
 }
 
 impl Book {
+    /// Whether it may lack something that its ledger has folded.
+    pub(in crate::edge::ledger) fn is_in_doubt(&self) -> bool {
+        !self.awaited.is_empty() || self.third_copy.is_awaited
+    }
+
     pub(in crate::edge::ledger) fn ask(&self) -> FoldedAsk {
         let (ledger, generation) = (self.id, self.generation());
         let (digests, mut at_least) =
@@ -144,7 +149,7 @@ impl Book {
             lost_totals: cells.entries(|slot| self.lost_totals.get(slot)),
             doubts_by_writer,
             applied: self.applied_marks().clone(),
-            is_in_doubt: !self.awaited.is_empty(),
+            is_in_doubt: self.is_in_doubt(),
             past: self.past,
         }
     }
@@ -181,6 +186,30 @@ impl Book {
         totals
     }
 
+    fn is_void(&self, answer: &FoldedAnswer) -> bool {
+        answer.generation != self.generation()
+            || answer.pledge.is_some() && answer.ticket != self.talks.ticket
+    }
+
+    /// Whether this keeper lacks some of a mate's book, and can adopt only the answer to another question. It must
+    /// not take the totals that came with this one.
+    pub(in crate::edge::ledger) fn must_ask_again(
+        &mut self,
+        mate: EdgeId,
+        answer: &FoldedAnswer,
+    ) -> bool {
+        if !self.mates.contains(&mate) || !self.lacks_some_of(answer) || self.past == Past::Sealed {
+            return false;
+        }
+        if self.is_void(answer) || !self.must_cover(mate) {
+            return true;
+        }
+        let mut unasked = self.marks_ahead_of(answer);
+        unasked.retain(|&(writer, span)| !self.ahead.covers(writer, span.run()));
+        self.ahead.extend(unasked.iter().copied());
+        !unasked.is_empty()
+    }
+
     /// Takes in a mate's answer.
     pub(in crate::edge::ledger) fn adopt(
         &mut self,
@@ -190,8 +219,7 @@ impl Book {
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        let is_void = answer.pledge.is_some() && answer.ticket != self.talks.ticket;
-        if answer.generation != self.generation() || is_void || !self.must_cover(mate) {
+        if self.is_void(answer) || !self.must_cover(mate) {
             return;
         }
         for (slot, total) in tree.cells.resolve(&answer.lost_totals) {
@@ -234,6 +262,7 @@ impl Book {
             self.set_past(Past::Known, tree, io);
         }
         if answer.is_in_doubt && !self.awaited.is_empty() && self.doubted.insert(mate) {
+            self.third_copy.is_awaited = true;
             self.await_mates();
         }
         let marks = answer.applied.iter().map(|(writer, span)| (writer, span.run())).collect();
@@ -244,12 +273,18 @@ impl Book {
     /// Whether it may take the folded state of an edge that has [given up](super::given_up) the ledger.
     ///
     /// Not while its mates could fold without it, in a pact: their state and its own would never merge.
-    pub(super) fn may_adopt_given_up(&self) -> bool {
-        let is_settled = self.awaited.is_empty() && self.talks.pursued.is_empty();
-        is_settled && (self.past == Past::Known && self.mates.len() < 2 || self.is_destroyed())
+    /// But if two keepers may have lost their disks, a [third copy](super::third_copy) that comes late is
+    /// taken while all the mates answer.
+    pub(super) fn may_adopt_given_up(&self, io: &Io) -> bool {
+        let is_settled = !self.is_in_doubt() && self.talks.pursued.is_empty();
+        let may_have_lost = !self.doubted.is_empty()
+            && self.pact == Pact::None
+            && self.mates.iter().all(|&mate| io.links.is_fresh(mate, io.now));
+        let is_free = self.mates.len() < 2 || may_have_lost;
+        is_settled && (self.past == Past::Known && is_free || self.is_destroyed())
     }
 
-    /// Takes in the answer of such an edge, if that has all that this keeper has folded, and more.
+    /// Takes in the answer of such an edge.
     pub(super) fn adopt_given_up(
         &mut self,
         answer: &FoldedAnswer,
@@ -259,10 +294,21 @@ impl Book {
     ) {
         // The ticket tells this run's generations from an earlier run's.
         if (answer.ticket, answer.generation) == (self.talks.ticket, self.generation())
-            && self.may_adopt_given_up()
-            && self.lacks_some_of(answer)
-            && self.marks_ahead_of(answer).is_empty()
+            && self.may_adopt_given_up(io)
         {
+            self.adopt_covering(answer, pending, tree, io);
+        }
+    }
+
+    /// Takes an outsider's folded state, if that has all that this keeper has folded, and more.
+    pub(super) fn adopt_covering(
+        &mut self,
+        answer: &FoldedAnswer,
+        pending: &mut PendingLog,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        if self.lacks_some_of(answer) && self.marks_ahead_of(answer).is_empty() {
             io.note("given_up_ledgers_adopted");
             self.leave_behind(self.mates.clone());
             self.replace_folded(answer, pending, tree, io);
@@ -303,6 +349,7 @@ impl Book {
         }
         self.set_folded_totals(totals);
         self.set_folded_doubts(doubts);
+        self.presume_bare();
         self.checkpoint(&mut tree.cells, io.disk);
         // If a writer was cloned, the mate may have counted less than this keeper has shown.
         tree.save(io.disk);
@@ -310,7 +357,7 @@ impl Book {
     }
 
     /// The folded spans that a mate's answer does not cover.
-    fn marks_ahead_of(&self, answer: &FoldedAnswer) -> Vec<(WriterId, Span)> {
+    pub(super) fn marks_ahead_of(&self, answer: &FoldedAnswer) -> Vec<(WriterId, Span)> {
         Vec::from_iter(self.folded_marks().iter().filter(|&(writer, mine)| {
             answer.differs.get(Marks::bucket(writer)) != Some(&false)
                 && !answer.marks.covers(writer, mine.run())

@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    EdgeId, LedgerId, Millis, Run, WriterId,
+    EdgeId, Layout, LedgerId, Millis, Run, Span, WriterId,
     edge::{
         Io,
         ledger::{FoldedAnswer, FoldedAsk, Ledgers, book::Book, loss::past::Past},
@@ -56,6 +56,10 @@ pub(in crate::edge) enum MarksMessage {
     Want(FoldedAsk),
     /// The answer to that.
     Folded(Box<FoldedAnswer>),
+    /// From a keeper: "Keep this [third copy](super::third_copy)."
+    Copy(Box<FoldedAnswer>),
+    /// "I have it", or "I have these marks, which it lacks."
+    Copied { nonce: u64, lacked: Vec<(WriterId, Span)> },
 }
 
 impl From<Book> for GivenUp {
@@ -110,11 +114,21 @@ impl Ledgers {
                 }
             }
             // No operator has given up the copy of an edge that stays, and its successor may have none yet.
-            let copies_needed = if self.layout.is_retired(self.me) { 2 } else { keepers.len() };
+            let copies_needed = match self.layout.is_retired(self.me) {
+                true => keepers.len().min(2),
+                false => keepers.len().max(Layout::KEEPERS.into()),
+            };
             // The keepers of a sealed ledger count on from its summary, and may never reach these.
-            if copies >= keepers.len().min(copies_needed) || self.is_sealed(ledger) {
+            if copies >= copies_needed || self.is_sealed(ledger) {
+                given_up.book.refill.give_up(io.disk);
                 given_up.book.erase(io.disk);
             } else {
+                // The holder of a third copy also gets what the export still needs of it.
+                let mut sources = keepers.to_vec();
+                sources.retain(|&it| io.links.is_alive(it, io.now));
+                if !sources.is_empty() {
+                    given_up.book.refill.poll(&sources, io);
+                }
                 self.given_up.insert(ledger, given_up);
             }
         }
@@ -139,7 +153,7 @@ impl Ledgers {
             (MarksMessage::Ask { nonce, marks }, Some(book), _) => {
                 if marks.iter().all(|&(writer, run)| book.has_counted(writer, run)) {
                     io.send(from, Message::Marks(ledger, MarksMessage::Reached { nonce }));
-                } else if book.may_adopt_given_up() {
+                } else if book.may_adopt_given_up(io) {
                     io.send(from, Message::Marks(ledger, MarksMessage::Want(book.ask())));
                 }
             }
@@ -154,6 +168,10 @@ impl Ledgers {
             (MarksMessage::Folded(answer), Some(book), _) => {
                 book.adopt_given_up(&answer, &mut self.pending, tree, io);
                 self.fold_all(ledger, tree, io);
+            }
+            (MarksMessage::Copy(copy), ..) => self.on_copy(from, &copy, tree, io),
+            (MarksMessage::Copied { nonce, lacked }, ..) => {
+                self.on_copied(from, ledger, nonce, lacked.into_iter().collect(), io)
             }
             _ => {}
         }

@@ -6,3 +6,4 @@ pub(super) mod moving;
 pub(super) mod pact;
 pub(super) mod restored;
 pub(super) mod retained_log;
+pub(super) mod third_copy;

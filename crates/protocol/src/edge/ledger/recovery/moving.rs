@@ -16,6 +16,7 @@ use crate::{
     edge::{
         Io,
         ledger::{Ledgers, book::Book, loss::past::Past, replication::retry_queue::RetryKind},
+        links::Neighbours,
         repair::Health,
         tree::Tree,
     },
@@ -33,6 +34,7 @@ impl Ledgers {
         io: &mut Io,
     ) {
         self.layout = layout.clone();
+        self.members = Neighbours::new(layout, &tree.shape, self.me).members;
         let kept = BTreeSet::from_iter(layout.ledgers_of(self.me));
         let given_up = self.books.extract_if(.., |ledger, _| !kept.contains(ledger));
         for (_, book) in Vec::from_iter(given_up) {
@@ -184,13 +186,20 @@ impl Book {
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        let has_changed = std::mem::replace(&mut self.mates, mates) != self.mates;
-        if !has_changed && !is_in_doubt {
+        let was_short = self.is_short();
+        let before = std::mem::replace(&mut self.mates, mates);
+        if before == self.mates && !is_in_doubt {
             return;
         }
         // A pact is between two of three. Its partner can get no more evidence in the old era.
         (self.pact, self.talks) = (Pact::None, Talks::new(io));
         self.behind.retain(|mate| self.mates.contains(mate));
+        if !was_short {
+            self.presume_bare();
+        } else if !self.folded_marks().is_empty() {
+            // A new keeper is no third copy until it has adopted the book.
+            self.leave_behind(self.mates.clone().into_iter().filter(|it| !before.contains(it)));
+        }
         self.closing.clear();
         if is_in_doubt || !self.awaited.is_empty() {
             self.awaited.clear();

@@ -81,6 +81,9 @@ pub(in crate::edge::ledger) struct Talks {
     speak_at: Millis,
     /// Whether so much has piled up, or for so long, that a bound keeper uses its right.
     is_pressed: bool,
+    /// For a bound keeper: the batches that came before this many may be folded at the third keeper.
+    /// It is 0 once the pair can fold them all.
+    earlier_arrivals: Option<u64>,
 }
 
 impl Pact {
@@ -103,6 +106,7 @@ impl Talks {
             // Until then a mate may seem silent only because this edge has just started.
             speak_at: io.now + SILENCE_MS,
             is_pressed: false,
+            earlier_arrivals: None,
         }
     }
 }
@@ -129,14 +133,17 @@ impl Book {
         self.mates.contains(&edge) && partners.any(|partner| partner != edge)
     }
 
-    /// Whether `mate` may fold on this keeper's word.
+    /// Whether `mate` may fold on this keeper's word. One that is behind may not: what it folded would not
+    /// merge with the [third copy](super::third_copy).
     pub(in crate::edge::ledger) fn gives_evidence_to(&self, mate: EdgeId) -> bool {
-        self.awaited.is_empty() && self.pact.partner().is_none_or(|partner| partner == mate)
+        !self.is_in_doubt()
+            && !self.behind.contains(&mate)
+            && self.pact.partner().is_none_or(|partner| partner == mate)
     }
 
     pub(super) fn pledge_to(&self, mate: EdgeId) -> Option<Pledge> {
         match self.pact {
-            Pact::Pledged(it) if it == mate && self.awaited.is_empty() => Some(Pledge::Pledged),
+            Pact::Pledged(it) if it == mate && !self.is_in_doubt() => Some(Pledge::Pledged),
             Pact::Bound(it) if it == mate => Some(Pledge::Bound),
             _ => None,
         }
@@ -156,9 +163,10 @@ impl Book {
                 if !std::mem::take(&mut self.awaited).is_empty() {
                     io.note("keepers_vouched_for");
                 }
+                self.third_copy.is_awaited = false;
                 self.set_pact(Pact::Bound(mate));
             }
-            Some(Pledge::Pledged) if is_pledged && self.awaited.is_empty() => {
+            Some(Pledge::Pledged) if is_pledged && !self.is_in_doubt() => {
                 io.note("pacts_made");
                 self.set_pact(Pact::Bound(mate));
             }
@@ -192,9 +200,13 @@ impl Book {
     }
 
     /// Moves the pact on. Says whether batches may now fold that could not before.
+    ///
+    /// The third keeper may have folded any batch from before the pact, so the pair begins with all of
+    /// those at once. `can_fold` says whether it could, of the batches that came before so many.
     pub(in crate::edge::ledger) fn mind_pact(
         &mut self,
         is_full: bool,
+        (arrivals, can_fold): (u64, impl Fn(EdgeId, u64) -> bool),
         cells: &mut Cells,
         io: &mut Io,
     ) -> bool {
@@ -214,7 +226,14 @@ impl Book {
         }
         let is_overdue = self.talks.wish_at.is_some_and(|since| since + PATIENCE_MS <= io.now);
         let was_folding = self.sole_witness().is_some();
-        self.talks.is_pressed = is_full || is_overdue || !self.behind.is_empty();
+        let is_due = is_full || is_overdue || !self.behind.is_empty();
+        if let Pact::Bound(partner) = self.pact {
+            let earlier = self.talks.earlier_arrivals.get_or_insert(arrivals);
+            if is_due && *earlier > 0 && can_fold(partner, *earlier) {
+                *earlier = 0;
+            }
+        }
+        self.talks.is_pressed = is_due && self.talks.earlier_arrivals == Some(0);
         has_given_up || !was_folding && self.sole_witness().is_some()
     }
 
@@ -268,7 +287,7 @@ impl Book {
     /// The one mate that answers, if the other does not and this keeper is free to pledge.
     fn wish(&self, io: &Io) -> Option<EdgeId> {
         let [first, second] = self.mates[..] else { return None };
-        let is_whole = self.awaited.is_empty() && self.may_fold();
+        let is_whole = !self.is_in_doubt() && self.may_fold();
         match [first, second].map(|mate| io.links.is_alive(mate, io.now)) {
             [true, false] if is_whole => Some(first),
             [false, true] if is_whole => Some(second),
@@ -297,6 +316,7 @@ impl Book {
         self.pact = pact;
         self.void_pledges();
         self.talks.speak_at = 0;
+        (self.talks.is_pressed, self.talks.earlier_arrivals) = (false, None);
     }
 
     fn say(&self, mate: EdgeId, message: PactMessage, io: &mut Io) {

@@ -52,6 +52,8 @@ pub(in crate::edge) struct Holding {
     pub(in crate::edge::ledger) standing: Option<Standing>,
     /// What the asker may take to be folded, at the batch. A device may be told less.
     pub(in crate::edge::ledger) folded: Run,
+    /// For a carrier, in place of that: the [third copy](crate::edge::ledger::recovery::third_copy) has the batch.
+    pub(in crate::edge::ledger) is_copied: bool,
     /// The asker may fold on the strength of this answer.
     pub(in crate::edge::ledger) is_evidence: bool,
     pub(in crate::edge::ledger) admissions: Admissions,
@@ -195,9 +197,12 @@ impl Ledgers {
         self.note_holder(from, id, io);
         self.note_copy(id, tree, io.disk);
         let book = self.books.get(&id.ledger);
+        // A carrier may be the third disk of what fewer than three keepers have folded.
+        let is_carrier = !self.is_keeper(from, id.ledger) && !self.layout.is_retired(from);
+        let short = book.filter(|it| is_carrier && it.is_short() && !self.cannot_copy(it, io));
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
         let folded = book
-            .filter(|it| !it.behind.contains(&from))
+            .filter(|it| !it.behind.contains(&from) && short.is_none())
             .map_or(Run::default(), |it| it.folded_below(id.writer, id.last));
         let is_evidence =
             is_counted && on_disk && book.is_some_and(|book| book.gives_evidence_to(from));
@@ -209,6 +214,7 @@ impl Ledgers {
             on_disk,
             standing,
             folded,
+            is_copied: is_folded && short.is_some_and(|it| it.has_copied(id)),
             is_evidence,
             admissions: self.admissions(from, id),
             is_destroyed,
@@ -321,11 +327,16 @@ impl Ledgers {
         if on_disk {
             self.undrained.remove(&id);
         }
+        let mut others = self.keepers_to_try(id.ledger, io).into_iter().filter(|&it| it != keeper);
+        let copied = self.pending.get_mut(id).filter(|_| holding.is_copied);
+        let is_first_copy = copied.is_some_and(|it| *it.copied_by.get_or_insert(keeper) == keeper);
         // A retired edge asks every keeper, even about a folded batch: it may have been this keeper's
         // partner in a pact, and so have the only other copy.
         if on_disk && let Some(next) = self.hand_over(id, keeper) {
             self.ask_keeper(id, next, RetryKind::Ask, io.now);
-        } else if !folded.covers(id.run()) {
+        } else if is_first_copy && let Some(partner) = others.next() {
+            self.ask_keeper(id, partner, RetryKind::Ask, io.now + SETTLE_MS);
+        } else if !folded.covers(id.run()) && !holding.is_copied {
             if let Some((retry, pause_ms)) = self.next_retry(id, on_disk) {
                 self.ask_keeper(id, keeper, retry, io.now + 2 * pause_ms);
             }
@@ -396,6 +407,7 @@ impl Ledgers {
     pub fn poll(&mut self, catching_up: bool, tree: &mut Tree, io: &mut Io) {
         self.close_books(catching_up, tree, io);
         self.check_given_up(io);
+        self.send_copies(tree, io);
         self.retry_overdue(io);
         self.run_retries(io);
         self.find_stand_ins(io);

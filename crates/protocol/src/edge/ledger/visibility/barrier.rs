@@ -9,7 +9,7 @@
 //! message says so, and the receiver then takes all that it carries as exposed too.
 //!
 //! Invariant: a write under a total is on three disks, or on the disk of every edge that has the total.
-//! A folded batch is never exposed, so a [pact](crate::edge::ledger::recovery::pact) or a cluster of two gives its writes only two.
+//! If fewer than three keepers fold an exposed batch, totals wait for a [copy of the book](crate::edge::ledger::recovery::third_copy) instead.
 //!
 //! Cost: a keeper that is sent a batch tells the other mate so. Totals wait for the slower mate.
 
@@ -22,7 +22,7 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{Ledgers, Offered, book::pending_log::Held, book::slice::Slice},
+        ledger::{Ledgers, Offered, book::Book, book::pending_log::Held, book::slice::Slice},
         links::{Clearance, Links, Written},
         message::Message,
         tree::{ClosedSlots, Node, Slot, Tree, Vector},
@@ -82,7 +82,28 @@ fn is_answering(mate: EdgeId, io: &Io) -> bool {
         && !io.links.is_clogged(mate, io.now)
 }
 
+/// What a bare book has against a message with totals, if anything.
+fn objection(book: &Book, to: EdgeId, message: &Message, is_serving: bool) -> Option<Clearance> {
+    match message {
+        // A keeper needs these before it can have the book.
+        Message::Offer(..) | Message::Edits { .. } | Message::Page { .. } => None,
+        Message::Answer(answer) if answer.next_carried.is_some() => None,
+        _ if !book.mates.contains(&to) => Some(Clearance::Held),
+        // A partner that is catching up may have lost the book. It then asks for that in each question.
+        Message::Answer(_) if !book.behind.contains(&to) => None,
+        _ if !book.behind.contains(&to) && (is_serving || book.behind.is_empty()) => None,
+        Message::Answer(answer) => {
+            answer.ledgers.iter().all(|it| it.ledger != book.id).then_some(Clearance::Dropped)
+        }
+        _ => Some(Clearance::Held),
+    }
+}
+
 impl Barrier {
+    pub fn is_exposed(&self, id: BatchId) -> bool {
+        self.places.contains_key(&id)
+    }
+
     pub fn forget(&mut self, closed: &ClosedSlots) {
         self.sums.by_ledger.values_mut().for_each(|sums| closed.clear(sums));
     }
@@ -238,8 +259,20 @@ impl Ledgers {
         carried_since.take_if(|_| !self.books.contains_key(&id.ledger));
     }
 
+    /// A batch has left the pending log. What waited for it waits for a copy of the book, if that is short.
+    pub(in crate::edge::ledger) fn note_folded(&mut self, id: BatchId, io: &Io) {
+        let short = self.books.get_mut(&id.ledger).filter(|it| it.is_short());
+        match (short, self.barrier.places.get(&id)) {
+            (Some(book), Some(place)) => {
+                book.third_copy.note_bare(place + 1);
+                self.note_durable(id);
+            }
+            _ => self.announce_durable(id, io),
+        }
+    }
+
     /// As [`Self::note_durable`], for a reason that the mates would be slow to learn.
-    pub(in crate::edge::ledger) fn announce_durable(&mut self, id: BatchId, io: &Io) {
+    fn announce_durable(&mut self, id: BatchId, io: &Io) {
         if self.barrier.places.contains_key(&id) {
             self.note_durable(id);
             let mates = self.mates_for(id).to_vec();
@@ -294,10 +327,19 @@ impl Ledgers {
         if self.barrier.is_marked && self.barrier.ledgers().all(|it| self.keeps(it)) {
             self.mark_carried(false, io.disk);
         }
+        let bare = self.books.values().filter_map(|book| Some((book.bare_from()?, book)));
+        let bare = Vec::from_iter(bare.filter(|(_, book)| !self.cannot_copy(book, io)));
         let Barrier { exposed, receivers, next_place, .. } = &mut self.barrier;
         let (now, piece_bytes) = (io.now, self.tuning.piece_bytes);
         let evidence = |to, message: &Message| tree.evidence_for(message.totals(to, &tree.shape));
         io.links.release(*next_place, now, evidence, |links, to, message, place, waited_ms| {
+            let counted = bare.iter().filter(|(from, _)| *from <= place);
+            let is_serving = links.is_serving(to, now);
+            let objections =
+                counted.clone().filter_map(|(_, book)| objection(book, to, message, is_serving));
+            if let Some(worst) = objections.max_by_key(|it| matches!(it, Clearance::Dropped)) {
+                return worst;
+            }
             // Late batches go in turn, or each would wait for the others, and for itself.
             let offered = match message {
                 Message::Offer(_, offers) => {
@@ -317,7 +359,11 @@ impl Ledgers {
             // A total may count an earlier batch of the same message, and then rests on its receiver.
             let is_counted = |it: &Exposed| offered.is_none() || turn_of(it.id) < last_turn;
             if !exposed.range(..place).any(|(_, it)| is_counted(it)) {
-                return Clearance::Free;
+                // A partner's successor must not take totals that rest on the partner's disk.
+                return match counted.into_iter().any(|(_, book)| !book.behind.is_empty()) {
+                    true => Clearance::RestingOnReceiver(Vec::new()),
+                    false => Clearance::Free,
+                };
             }
             let is_lacked = |id| !links.confirmations.holders(id).any(|it| it == to);
             let first_lacked = receivers.entry(to).or_default();
@@ -405,22 +451,33 @@ impl Ledgers {
         if slots.iter().any(|&slot| is_exposed(slot)) {
             self.show_all(tree);
         }
-        slots.iter().map(|&slot| self.durable_total(node, slot, tree)).collect()
+        let is_lacked = |book: &Book| {
+            !book.behind.is_empty() || self.layout.edges().any(|it| !self.is_keeper(it, book.id))
+        };
+        let bare = self.books.values().filter(|it| it.bare_from().is_some() && is_lacked(it));
+        let bare = Vec::from_iter(bare.map(|it| it.id));
+        slots.iter().map(|&slot| self.durable_total(node, slot, &bare, tree)).collect()
     }
 
-    fn durable_total(&self, node: Node, slot: Slot, tree: &Tree) -> u64 {
+    fn durable_total(&self, node: Node, slot: Slot, bare: &[LedgerId], tree: &Tree) -> u64 {
         let is_under = |ledger| tree.shape.above(ledger).any(|it| it == node);
         let sums = self.barrier.sums.by_ledger.iter();
         let mut exposed = sums.filter(|(ledger, it)| it.get(slot) > 0 && is_under(**ledger));
-        let Some((&ledger, added)) = exposed.next() else { return tree.total_of(node, slot) };
         let combine = tree.cells.combine(slot);
+        let of_children = || {
+            let children = tree.shape.children(node).filter(|&it| tree.shape.holds(self.me, it));
+            children.fold(0, |sum, it| combine.apply(sum, self.durable_total(it, slot, bare, tree)))
+        };
+        if bare.iter().any(|&it| is_under(it)) {
+            return of_children();
+        }
+        let Some((&ledger, added)) = exposed.next() else { return tree.total_of(node, slot) };
         match self.books.get(&ledger).filter(|_| node == ledger.into()) {
             Some(book) if combine == Combine::Sum && book.is_publishing() && !book.is_muted => {
                 book.shown_sum(slot).saturating_sub(added.get(slot))
             }
             // Nothing says what a maximum was before, or which batches another edge's total counts.
-            _ => (tree.shape.children(node).filter(|&it| tree.shape.holds(self.me, it)))
-                .fold(0, |sum, child| combine.apply(sum, self.durable_total(child, slot, tree))),
+            _ => of_children(),
         }
     }
 

@@ -1,0 +1,320 @@
+//! A copy of a book on an edge outside its ledger, while fewer than three keepers have all that is folded.
+//!
+//! A book is *short* of copies after a [pact](super::pact), and in a cluster of one or two. Each keeper then
+//! sends its folded part to an outsider, the *holder*, which keeps it like a book that it has [given
+//! up](super::given_up): until three keepers have counted all of it. Keepers that have lost their disks
+//! adopt it from there. A copy has only what is folded, so it is as safe to adopt as an old disk.
+//!
+//! Invariant: a folded update under a total that has left is in such a copy, or still a batch on a third disk.
+//! - While a third disk is in reach, a batch is folded only once it is there.
+//! - A carrier drops it only once two keepers' copies have it, since those two copies may not merge.
+//! - What is folded with no third disk is *bare*. Totals wait at the barrier until a copy has it.
+//! - The keeper that is left out folds nothing that a copy lacks: see [`Book::mind_pact`].
+//!
+//! Cost: nothing while three keepers fold. Then all the marks and totals, once a round at most.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use driftwood_wire::edge::Feature;
+
+use super::given_up::MarksMessage;
+use crate::{
+    EdgeId, Layout, LedgerId, Millis,
+    batch::BatchId,
+    cell::mix,
+    edge::{
+        Io,
+        ledger::{
+            FoldedAnswer, FoldedAsk, Ledgers,
+            book::{Book, marks::Marks, pending_log::PendingLog},
+            loss::past::Past,
+        },
+        links::Session,
+        message::{Message, Topic},
+        tree::Tree,
+        tuning::{RETRY_MS, ROUND_MS},
+    },
+};
+
+const DISKS: usize = Layout::KEEPERS as usize;
+/// The pause after a copy is a millisecond for so many marks, which makes about 250 KB/s.
+const MARKS_PER_MS: usize = 10;
+
+/// A keeper's side of the copying. All of it is forgotten at a start, and the book is then bare.
+#[derive(Default)]
+pub(in crate::edge::ledger) struct ThirdCopy {
+    /// The copy that a holder has confirmed, and one that is on its way.
+    kept: Option<Sent>,
+    sent: Option<Sent>,
+    /// The first barrier whose totals may count something bare that is in neither.
+    bare_from: Option<u64>,
+    send_at: Millis,
+    /// What a holder has from the partner. A copy must cover that, to replace it.
+    at_least: Marks,
+    /// How many copies in a row each outsider has left unanswered or refused.
+    failures: BTreeMap<EdgeId, u32>,
+    /// The outsiders that have a book which this one cannot cover.
+    diverged: Vec<EdgeId>,
+    /// Two keepers may have lost their disks. This one is in doubt until its edge has caught up.
+    pub is_awaited: bool,
+    /// The copies that have come meanwhile.
+    offered: BTreeMap<EdgeId, FoldedAnswer>,
+}
+
+struct Sent {
+    holder: (EdgeId, Session),
+    nonce: u64,
+    generation: u64,
+    marks: Marks,
+    bare_from: Option<u64>,
+    lost_at: Millis,
+}
+
+impl ThirdCopy {
+    /// Totals behind `barrier`, or any later one, may count a folded update that has no third disk.
+    pub fn note_bare(&mut self, barrier: u64) {
+        self.bare_from = Some(self.bare_from.map_or(barrier, |it| it.min(barrier)));
+    }
+
+    /// A peer has started again, perhaps without its disk.
+    pub fn forget_holder(&mut self, peer: EdgeId) {
+        self.kept.take_if(|it| it.holder.0 == peer);
+        self.diverged.retain(|&it| it != peer);
+    }
+
+    fn note_failure(&mut self, sent: &Sent) {
+        *self.failures.entry(sent.holder.0).or_default() += 1;
+        sent.bare_from.into_iter().for_each(|it| self.note_bare(it));
+    }
+}
+
+impl FoldedAsk {
+    /// Draws every mark.
+    fn for_all(ledger: LedgerId, ticket: u64, at_least: Marks) -> Self {
+        Self { ledger, generation: 0, ticket, digests: Vec::new(), at_least }
+    }
+}
+
+impl Book {
+    /// Whether fewer than three keepers are known to have the folded part. A sealed one gets no copy.
+    pub(in crate::edge::ledger) fn is_short(&self) -> bool {
+        1 + self.mates.len() < DISKS + self.behind.len() && self.past != Past::Sealed
+    }
+
+    /// For when nothing is known of other copies of the folded part.
+    pub(in crate::edge::ledger) fn presume_bare(&mut self) {
+        if self.is_short() && !self.folded_marks().is_empty() {
+            self.third_copy.note_bare(0);
+        }
+    }
+
+    /// The first barrier whose totals must wait for a copy.
+    pub(in crate::edge::ledger) fn bare_from(&self) -> Option<u64> {
+        let ThirdCopy { sent, bare_from, .. } = &self.third_copy;
+        let in_sent = sent.as_ref().and_then(|it| it.bare_from);
+        in_sent.into_iter().chain(*bare_from).min().filter(|_| self.is_short())
+    }
+
+    /// Whether a holder's copy has all of a batch.
+    pub(in crate::edge::ledger) fn has_copied(&self, id: BatchId) -> bool {
+        self.third_copy.kept.as_ref().is_some_and(|it| it.marks.covers(id.writer, id.run()))
+    }
+}
+
+impl Ledgers {
+    /// The edges in reach that could be a third disk for `ledger`, beside its keepers.
+    pub(in crate::edge::ledger) fn outsiders(&self, ledger: LedgerId, io: &Io) -> Vec<EdgeId> {
+        let is_outside = |&it: &EdgeId| !self.is_keeper(it, ledger) && !self.layout.is_retired(it);
+        io.links.alive(io.now).filter(is_outside).collect()
+    }
+
+    /// Whether an exposed batch of `ledger` would be folded bare, though a stand-in could have it.
+    pub(in crate::edge::ledger) fn needs_stand_in(&self, ledger: LedgerId, io: &Io) -> bool {
+        let Some(book) = self.books.get(&ledger) else { return false };
+        let keepers = if book.sole_witness().is_some() { 2 } else { 1 + book.mates.len() };
+        keepers < DISKS && keepers + self.outsiders(ledger, io).len() >= DISKS
+    }
+
+    /// Sends the copies that are due.
+    pub(in crate::edge::ledger) fn send_copies(&mut self, tree: &mut Tree, io: &mut Io) {
+        let mut short = Vec::new();
+        for book in self.books.values_mut() {
+            if book.is_short() {
+                short.push(book.id);
+            } else {
+                let copy = &mut book.third_copy;
+                (copy.kept, copy.sent, copy.bare_from) = (None, None, None);
+            }
+        }
+        short.into_iter().for_each(|ledger| self.send_copy(ledger, tree, io));
+    }
+
+    fn send_copy(&mut self, ledger: LedgerId, tree: &mut Tree, io: &mut Io) {
+        let mut edges = self.outsiders(ledger, io);
+        let Some(book) = self.books.get_mut(&ledger).filter(|_| !edges.is_empty()) else { return };
+        let (generation, copy) = (book.generation(), &mut book.third_copy);
+        if let Some(sent) = &mut copy.sent {
+            let holder = sent.holder.0;
+            if edges.contains(&holder) && io.links.is_sending(holder, Topic::GivenUp(ledger)) {
+                sent.lost_at = io.now + RETRY_MS + io.links.patience_ms();
+            }
+            if io.now < sent.lost_at || io.links.is_queued(holder, sent.lost_at, io.now) {
+                return;
+            }
+        }
+        copy.sent.take().inspect(|lost| copy.note_failure(lost));
+        edges.retain(|it| {
+            io.links.has_feature(*it, Feature::BookCopies) && !copy.diverged.contains(it)
+        });
+        // A wiped keeper hears its members. And both partners rank them alike, so their copies meet.
+        let holder = edges.into_iter().min_by_key(|edge| {
+            let is_near = self.layout.share_domain(self.me, *edge);
+            let failures = copy.failures.get(edge).copied().unwrap_or(0);
+            (
+                failures / 2,
+                !self.members.contains(edge),
+                is_near,
+                mix(ledger.0.into(), edge.0.into()),
+            )
+        });
+        let Some(holder) = holder.map(|it| (it, io.links.session(it))) else { return };
+        let is_kept =
+            copy.kept.as_ref().is_some_and(|it| (it.holder, it.generation) == (holder, generation));
+        if copy.bare_from.is_none() && (is_kept || io.now < copy.send_at) {
+            return;
+        }
+        let spans = book.folded_marks().len();
+        book.third_copy.send_at = io.now + ROUND_MS + (spans / MARKS_PER_MS) as Millis;
+        if spans == 0 {
+            book.third_copy.bare_from = None;
+            return;
+        }
+        io.note("books_copied");
+        let (nonce, at_least) = (io.links.nonce(), std::mem::take(&mut book.third_copy.at_least));
+        let ask = FoldedAsk::for_all(ledger, nonce, at_least);
+        let mut answer = book.answer(holder.0, &ask, &self.pending, &mut tree.cells, io);
+        answer.applied = Marks::default();
+        let (marks, bare_from) = (answer.marks.clone(), book.third_copy.bare_from.take());
+        let lost_at = io.now + RETRY_MS + io.links.patience_ms();
+        book.third_copy.sent = Some(Sent { holder, nonce, generation, marks, bare_from, lost_at });
+        io.links.withdraw(holder.0, Topic::GivenUp(ledger));
+        io.send(holder.0, Message::Marks(ledger, MarksMessage::Copy(answer.into())));
+    }
+
+    /// Whether some outsider is in reach, and none can take a copy: each is of an earlier release, or has
+    /// a book from lost disks. Totals would then wait for good.
+    pub(in crate::edge::ledger) fn cannot_copy(&self, book: &Book, io: &Io) -> bool {
+        let edges = self.outsiders(book.id, io);
+        let is_unfit = |it: &EdgeId| {
+            !io.links.has_feature(*it, Feature::BookCopies) || book.third_copy.diverged.contains(it)
+        };
+        !edges.is_empty() && edges.iter().all(is_unfit)
+    }
+
+    /// Keeps a keeper's copy in place of the one on this disk, if it covers that.
+    pub(super) fn on_copy(
+        &mut self,
+        from: EdgeId,
+        copy: &FoldedAnswer,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let ledger = copy.ledger;
+        if self.keeps(ledger) || !self.is_keeper(from, ledger) || self.layout.is_retired(self.me) {
+            return;
+        }
+        let held =
+            self.given_up.entry(ledger).or_insert_with(|| Book::new(ledger, vec![], 0, io).into());
+        let book = &mut held.book;
+        let has_news = copy.marks.iter().any(|(it, span)| !book.has_folded(it, span.run()));
+        let ahead = if has_news { book.marks_ahead_of(copy) } else { Vec::new() };
+        if has_news && ahead.is_empty() {
+            book.spool_adopted(&copy.marks, &PendingLog::default(), &mut tree.cells, io);
+            for (writer, span) in copy.marks.iter() {
+                if !book.has_folded(writer, span.run()) {
+                    book.add_folded(writer, span);
+                }
+            }
+            let mut totals = book.folded_totals();
+            for (slot, total) in tree.cells.resolve(&copy.totals) {
+                *totals.entry(slot) = total.max(totals.get(slot));
+            }
+            book.set_folded_totals(totals);
+            book.checkpoint(&mut tree.cells, io.disk);
+            held.checks.clear();
+        }
+        let answer = MarksMessage::Copied { nonce: copy.ticket, lacked: ahead };
+        io.send(from, Message::Marks(ledger, answer));
+    }
+
+    /// A holder has all of a copy, unless that `lacked` some of what it had before.
+    pub(super) fn on_copied(
+        &mut self,
+        from: EdgeId,
+        ledger: LedgerId,
+        nonce: u64,
+        lacked: Marks,
+        io: &Io,
+    ) {
+        let Some(book) = self.books.get_mut(&ledger) else { return };
+        let can_cover = lacked.iter().all(|(it, span)| book.has_counted(it, span.run()));
+        let (is_settled, copy) = (!book.is_in_doubt(), &mut book.third_copy);
+        let holder = (from, io.links.session(from));
+        let Some(sent) = copy.sent.take_if(|it| (it.holder, it.nonce) == (holder, nonce)) else {
+            return;
+        };
+        if lacked.is_empty() {
+            copy.failures.remove(&from);
+            copy.kept = Some(sent);
+        } else if can_cover {
+            sent.bare_from.into_iter().for_each(|it| copy.note_bare(it));
+            (copy.at_least, copy.send_at) = (lacked, io.now);
+        } else {
+            copy.diverged.extend(is_settled.then_some(from));
+            // It counts as lost, in its time.
+            copy.sent = Some(sent);
+        }
+    }
+
+    /// For a keeper that is catching up: the books of its ledgers that this edge has, and does not keep.
+    pub fn copies_for(&self, keeper: EdgeId, tree: &mut Tree, io: &mut Io) -> Vec<FoldedAnswer> {
+        let held = self.given_up.iter().filter(|(ledger, _)| self.is_keeper(keeper, **ledger));
+        let copies = held.map(|(&ledger, held)| {
+            let ask = FoldedAsk::for_all(ledger, 0, Marks::default());
+            held.book.answer(keeper, &ask, &self.pending, &mut tree.cells, io)
+        });
+        copies.collect()
+    }
+
+    pub(in crate::edge::ledger) fn note_offered(&mut self, holder: EdgeId, copy: FoldedAnswer) {
+        if let Some(book) = self.books.get_mut(&copy.ledger).filter(|it| it.is_in_doubt()) {
+            book.third_copy.offered.insert(holder, copy);
+        }
+    }
+
+    /// For an edge that has caught up: adopts the copies that have more than its mates had, the fullest
+    /// first. Returns the ledgers that are thus no longer in doubt.
+    pub(in crate::edge::ledger) fn adopt_copies(
+        &mut self,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) -> Vec<LedgerId> {
+        let mut settled = Vec::new();
+        for book in self.books.values_mut().filter(|it| it.awaited.is_empty()) {
+            let mut copies = Vec::from_iter(std::mem::take(&mut book.third_copy.offered));
+            if !std::mem::take(&mut book.third_copy.is_awaited) {
+                continue;
+            }
+            copies.sort_by_cached_key(|(_, it)| {
+                Reverse(it.marks.iter().map(|(_, span)| u128::from(span.run().len())).sum::<u128>())
+            });
+            copies.retain(|_| book.past != Past::Sealed);
+            for (holder, copy) in &copies {
+                book.refill.hear_former_keeper(*holder, io.now);
+                book.adopt_covering(copy, &mut self.pending, tree, io);
+            }
+            settled.push(book.id);
+        }
+        settled
+    }
+}

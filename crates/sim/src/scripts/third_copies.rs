@@ -1,0 +1,132 @@
+//! What fewer than three keepers fold outlives two lost disks.
+
+use driftwood_protocol::{StoredForm, device::Stage, stored_runs};
+
+use super::{changes::more, *};
+
+const D: EdgeId = EdgeId(3);
+
+impl World {
+    /// The edges that have a book of ledger 0 on disk, and do not keep it.
+    pub(super) fn holders_of_a_copy(&mut self) -> Vec<EdgeId> {
+        let mut edges = Vec::from_iter(self.layout.edges());
+        edges.retain(|&edge| {
+            let runs = stored_runs(&mut self.node(edge).disk.backup());
+            !self.layout.keepers(LedgerId(0)).contains(&edge)
+                && runs.iter().any(|it| it.ledger == LedgerId(0) && it.form == StoredForm::Folded)
+        });
+        edges
+    }
+
+    /// Phone 0 adds 3, which must count on top of the 5 that every edge shows.
+    fn count_on_from_five(&mut self) -> Result<()> {
+        assert!(self.impressions()?.iter().all(|&it| it == 5), "{:?}", self.impressions());
+        assert_eq!(self.add_and_visit(3, &[A; 3])?, Stage::Folded);
+        assert!(self.impressions()?.iter().all(|&it| it == 8), "{:?}", self.impressions());
+        self.mix.duration_ms = 0;
+        self.heal_and_judge().map(drop)
+    }
+}
+
+/// A and B have folded an add of 5, while `side` was cut off from the other edges.
+fn folded_by_two(edges: u16, side: &[EdgeId]) -> Result<(World, Vec<Route>)> {
+    let tuning = Tuning { unfolded_bytes: 0, retained_bytes: 0, ..Tuning::default() };
+    let mut world = settled_with(edges, tuning)?;
+    let routes = world.spread_a_total_of(5, side)?;
+    let ledger = world.status(A).ledgers.remove(0);
+    assert_eq!((ledger.unfolded_batches, ledger.behind), (0, vec![C]));
+    assert_eq!(world.carriers(), [], "a keeper that is gone would fill a stand-in's disk");
+    Ok((world, routes))
+}
+
+#[test]
+fn a_pair_loses_both_disks_and_its_total_hides_nothing() -> Result<()> {
+    for edges in [4, 6, 24] {
+        let (mut world, routes) = folded_by_two(edges, &[C])?;
+        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+        world.network.mend(&routes);
+        world.run_for(20_000)?;
+        assert_eq!(world.holders_of_a_copy(), []);
+        world.count_on_from_five()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wiped_pair_folds_nothing_until_it_has_heard_the_holder_of_its_copy() -> Result<()> {
+    for restarts in [false, true] {
+        let (mut world, routes) = folded_by_two(6, &[C])?;
+        let holders = world.holders_of_a_copy();
+        let away = world.cut_off(&holders);
+        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+        world.network.mend(&routes);
+        world.run_for(15_000)?;
+        [A, B].into_iter().filter(|_| restarts).for_each(|edge| world.kill(edge));
+        world.hand_over_a_probe(1, C)?;
+        world.run_for(15_000)?;
+        world.network.mend(&away);
+        world.run_for(20_000)?;
+        world.count_on_from_five()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_copy_that_is_lost_is_made_again() -> Result<()> {
+    let (mut world, routes) = folded_by_two(6, &[C])?;
+    world.holders_of_a_copy().into_iter().for_each(|edge| world.wipe(edge));
+    world.run_for(15_000)?;
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.run_for(20_000)?;
+    world.count_on_from_five()
+}
+
+#[test]
+fn what_a_side_of_two_has_folded_leaves_only_after_the_book() -> Result<()> {
+    for restarts in [false, true] {
+        let (mut world, apart) = folded_by_two(6, &[A, B])?;
+        [A, B].into_iter().filter(|_| restarts).for_each(|edge| world.kill(edge));
+        let routes = world.isolate(C);
+        world.network.drops_batches = true;
+        world.network.mend(&apart);
+        world.run_for(10_000)?;
+        assert_eq!(world.read_level(D, "impressions")?, 0);
+        world.network.drops_batches = false;
+        while world.read_level(D, "impressions")? == 0 {
+            anyhow::ensure!(world.now < 100_000, "the total never leaves");
+            world.run_for(1)?;
+        }
+        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+        world.network.mend(&routes);
+        world.run_for(20_000)?;
+        world.count_on_from_five()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stamp_carries_no_total_that_only_a_pair_has_folded() -> Result<()> {
+    let (mut world, _) = folded_by_two(3, &[C])?;
+    let stamp = world.prepare_add(A, 1)?;
+    world.commit(C, &stamp)?;
+    assert_eq!(world.read_level(C, "impressions")?, 1);
+    Ok(())
+}
+
+#[test]
+fn an_edge_that_joins_a_pair_has_the_book_before_any_total() -> Result<()> {
+    let mut world = changes::unhealed(2)?;
+    world.add_and_wait(A, 5)?;
+    world.appoint_beside(A, more("new", 1));
+    while world.layout.edge_count() < 3 {
+        world.run_for(1)?;
+    }
+    world.administration.interrupt_all();
+    world.run_for(20_000)?;
+    assert_eq!(world.layout.keepers(LedgerId(0)), [A, B], "the script has gone astray");
+    assert_eq!(world.read_level(C, "impressions")?, 5);
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.run_for(20_000)?;
+    world.count_on_from_five()
+}
