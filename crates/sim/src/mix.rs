@@ -13,6 +13,8 @@ pub(super) struct Mix {
     pub edges: u16,
     pub phones: usize,
     pub duration_ms: u64,
+    /// Most edges are in one zone, so that some keep no ledger.
+    pub has_guests: bool,
     pub action_gap_ms: u64,
     pub fault_gap_ms: u64,
     /// A fault is drawn evenly from these.
@@ -86,6 +88,7 @@ impl Mix {
             edges,
             phones: 2,
             duration_ms: 0,
+            has_guests: false,
             action_gap_ms: 0,
             fault_gap_ms: 0,
             faults: Vec::new(),

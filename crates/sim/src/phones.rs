@@ -126,8 +126,7 @@ impl World {
         for number in 0..self.mix.phones {
             let (edge, any_edge) = (self.any_edge(), self.any_edge());
             let keeper = if self.mix.is_scripted() { EdgeId(self.mix.edges - 1) } else { any_edge };
-            let home =
-                self.layout.ledgers_of(keeper).next().context("every edge keeps a ledger")?;
+            let home = self.layout.ledgers_near(keeper)[0];
             let identity = Identity::new(&format!("phone {number}"), "phone", home);
             let identity = self.with_any_game(identity);
             self.add_phone(identity, edge, Folder::default())?;

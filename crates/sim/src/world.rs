@@ -110,7 +110,10 @@ impl World {
     pub fn new(seed: u64, mix: Mix) -> Self {
         HAS_DAYS.set(mix.day_ms.is_some());
         HAS_EXPORT.set(mix.has_export);
-        let layout = Layout::for_edges(mix.edges);
+        let zone =
+            |seat: u16| if mix.has_guests { (seat / 2).min(2).to_string() } else { String::new() };
+        let layout = Layout::for_domains((0..mix.edges).map(zone).collect())
+            .expect("the edges have numbers");
         let node = |_| EdgeNode { file: layout.clone().into(), ..EdgeNode::default() };
         let mut dice = Dice::new(seed);
         let mut world = Self {

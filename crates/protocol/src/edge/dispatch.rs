@@ -5,6 +5,7 @@ use bytes::Bytes;
 use super::{
     Edge, Io, Millis, State, catch_up, clients,
     message::{Answer, Envelope, Message, Topic},
+    tree::Explanation,
     wire::Decoded,
 };
 use crate::{EdgeId, Storage, WireError};
@@ -120,7 +121,8 @@ impl Edge {
             self.confirm_version(disk);
         }
         let is_understood = self.understands(&envelope);
-        let Envelope { mut message, resting, evidence, .. } = envelope;
+        let Envelope { mut message, resting, explanation, .. } = envelope;
+        let Explanation { evidence, shares } = explanation;
         // What an earlier run had may have gone with its disk. And a retired edge takes no batch.
         if resting.as_ref().is_some_and(|it| it.run != self.links.run() || self.is_retired()) {
             *self.counts.events.entry("totals_without_their_batches_dropped").or_default() += 1;
@@ -147,6 +149,7 @@ impl Edge {
             return Ok(());
         }
         tree.hear_evidence(message.totals(self.identity.seat, &tree.shape), &evidence);
+        tree.hear_shares(shares, io.disk);
         ledgers.note_contests(tree);
         match message {
             Message::Hello(hello) => {

@@ -22,7 +22,7 @@ use super::{
     repair::RepairMessage,
     roll_call::CallStage,
     spool::{SpoolAsk, SpoolPage},
-    tree::{Buckets, Entries, Evidence, Node, Report, Shape, Watch},
+    tree::{Buckets, Entries, Explanation, Node, Report, Shape, Watch},
 };
 use crate::{
     Charter, EdgeId, LedgerId,
@@ -40,8 +40,8 @@ pub(super) struct Envelope {
     pub message: Message,
     pub places: Places,
     pub resting: Option<Resting>,
-    /// For the [totals](Message::totals) that include late updates.
-    pub evidence: Vec<Evidence>,
+    /// Of the message's [totals](Message::totals).
+    pub explanation: Explanation,
 }
 
 /// Says that a message's totals count batches which are not known to be on three disks, but are on the receiver's.
@@ -373,6 +373,11 @@ impl Message {
             Self::OrphanedTotals(question) => question.totals().collect(),
             _ => Vec::new(),
         }
+    }
+
+    /// Whether its totals answer digests, as no round or return needs.
+    pub fn is_comparison(&self) -> bool {
+        matches!(self, Self::Totals(_) | Self::Counted(..) | Self::Answer(_))
     }
 
     /// Whether it may pass between edges of different eras. A parcel is judged once it is whole.

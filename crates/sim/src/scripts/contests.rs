@@ -41,7 +41,7 @@ struct Story {
 impl Story {
     /// The total is one level above the ledgers among 9 edges, two among 15, and three among 27.
     fn begin(edges: u16) -> Result<Self> {
-        let mut world = settled_with(edges, Tuning { fan_out: 2, ..Tuning::default() })?;
+        let mut world = settled_without_shares(edges)?;
         let [first, second, other] = [6, 5, 4].map(|back| EdgeId(edges - back));
         let deaf = Vec::from_iter((0..first.0).map(EdgeId).chain([other]));
         let routes = world.cut_off(&deaf);
@@ -156,7 +156,7 @@ fn evidence_comes_with_a_total_that_overtakes_the_reports() -> Result<()> {
 #[test]
 fn a_third_copy_in_another_ledger_explains_a_total_after_its_add_was_sent_again() -> Result<()> {
     for pause_ms in (0..2400).step_by(300) {
-        let mut world = settled_with(9, Tuning { fan_out: 2, ..Tuning::default() })?;
+        let mut world = settled_without_shares(9)?;
         let stamp = world.prepare_add(D, 5)?;
         let routes = world.cut_off(&[A, B, C, F]);
         world.run_for(15_000)?;
@@ -184,7 +184,7 @@ fn a_third_copy_in_another_ledger_explains_a_total_after_its_add_was_sent_again(
 
 #[test]
 fn a_steady_flow_of_read_tokens_holds_no_add_back_for_long() -> Result<()> {
-    let mut world = settled_with(15, Tuning { fan_out: 2, ..Tuning::default() })?;
+    let mut world = settled_without_shares(15)?;
     let (writer, relay, issuer) = (EdgeId(6), EdgeId(9), EdgeId(12));
     let (mut written_at, mut longest_wait_ms) = (world.now, 0);
     for _ in 0..150 {
@@ -364,7 +364,7 @@ fn random_faults_do_not_change_how_a_contest_ends() {
 #[should_panic(expected = "each token adds a contest")]
 fn known_issue_contests_pile_up_at_a_keeper_that_hears_a_ledger_only_through_tokens() {
     let story = || {
-        let mut world = settled_with(9, Tuning { fan_out: 2, ..Tuning::default() })?;
+        let mut world = settled_without_shares(9)?;
         let routes = [A, B, C].map(|it| [D, E, F].map(|other| [(it, other), (other, it)]));
         world.network.cut(routes.as_flattened().as_flattened());
         let mut records = Vec::new();

@@ -25,6 +25,7 @@ mod policies;
 mod removals;
 mod safe;
 mod sealed;
+mod shares;
 mod slices;
 mod slow;
 mod staleness;
@@ -184,6 +185,13 @@ fn a_restored_cluster_counts_what_phones_still_hold_once() {
 /// A cluster that has settled, whose phones all have ledger 0 as their home.
 fn settled(edges: u16) -> Result<World> {
     settled_with(edges, Tuning::default())
+}
+
+/// The same with a tall tree, in which a total of several ledgers can arrive unexplained.
+fn settled_without_shares(edges: u16) -> Result<World> {
+    let mut world = settled_with(edges, Tuning { fan_out: 2, ..Tuning::default() })?;
+    world.network.drops_shares = true;
+    Ok(world)
 }
 
 fn settled_with(edges: u16, tuning: Tuning) -> Result<World> {

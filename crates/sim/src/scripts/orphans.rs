@@ -239,7 +239,7 @@ fn an_add_is_held_back_from_the_moment_that_its_keeper_hears_a_lost_total() -> R
 #[test]
 fn a_lost_total_above_the_leaf_holds_adds_back_at_once_too() -> Result<()> {
     // The first two ledgers have a parent, and the third's keepers hold only that.
-    let mut world = settled_with(9, Tuning { fan_out: 2, ..Tuning::default() })?;
+    let mut world = settled_without_shares(9)?;
     let routes = world.outlive_a_batch(&[C, D, E, F])?;
     world.network.mend(&routes);
     while world.read_level(C, "impressions")? < 5 {
@@ -443,7 +443,7 @@ fn a_total_that_has_only_overtaken_its_batch_puts_nothing_in_doubt() -> Result<(
 #[test]
 fn a_total_that_survives_only_in_a_parent_hides_no_add_that_is_called_safe() -> Result<()> {
     // The first two ledgers have a parent, and the third's keepers hold only that.
-    let mut world = settled_with(9, Tuning { fan_out: 2, ..Tuning::default() })?;
+    let mut world = settled_without_shares(9)?;
     let routes = world.outlive_a_batch(&[C, D, E, F])?;
     world.network.mend(&routes);
     world.run_for(15_000)?;

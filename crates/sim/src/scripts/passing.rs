@@ -22,7 +22,7 @@ impl World {
 /// that add, and knows of no lost disk. Gives the three edges that have it, and the routes to them.
 pub(super) fn with_a_total_ahead_of_its_report() -> Result<(World, Vec<EdgeId>, Vec<Route>)> {
     // The first two ledgers have a parent, and the third's keepers hold only that.
-    let mut world = settled_with(9, Tuning { fan_out: 2, ..Tuning::default() })?;
+    let mut world = settled_without_shares(9)?;
     let routes = world.cut_off(&[A, B, C, F]);
     world.run_for(15_000)?;
     assert_eq!(world.add_and_wait(D, 5)?, Told::Safe);

@@ -23,7 +23,7 @@ use window::Window;
 
 use super::{
     message::{Arrived, Envelope, Hello, Message, Piece, Resting, Topic},
-    tree::Evidence,
+    tree::Explanation,
     tuning::{REQUEST_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
     wire,
 };
@@ -87,7 +87,7 @@ struct Peer {
 struct Withheld {
     to: EdgeId,
     message: Message,
-    evidence: Vec<Evidence>,
+    explanation: Explanation,
     barrier: u64,
     since: Millis,
 }
@@ -285,7 +285,7 @@ impl Links {
     }
 
     pub fn send(&mut self, to: EdgeId, message: Message, now: Millis) {
-        self.send_resting(to, message, None, Vec::new(), now);
+        self.send_resting(to, message, None, Explanation::default(), now);
     }
 
     fn send_resting(
@@ -293,7 +293,7 @@ impl Links {
         to: EdgeId,
         message: Message,
         resting: Option<Resting>,
-        evidence: Vec<Evidence>,
+        explanation: Explanation,
         now: Millis,
     ) {
         let (topic, whole_bytes) = match message {
@@ -308,7 +308,7 @@ impl Links {
         let window = &mut self.peers.entry(to).or_default().window;
         let places = window.places();
         let (run, era, features) = (self.run, self.era, wire::features());
-        let bytes = Envelope { run, era, features, places, message, resting, evidence }.encode();
+        let bytes = Envelope { run, era, features, places, message, resting, explanation }.encode();
         match topic {
             Some(topic) if bytes.len() > whole_bytes => self.parcels.park(to, topic, bytes),
             _ => {
@@ -362,13 +362,13 @@ impl Links {
         &mut self,
         barrier: u64,
         now: Millis,
-        mut evidence_for: impl FnMut(EdgeId, &Message) -> Vec<Evidence>,
+        mut explain: impl FnMut(EdgeId, &Message) -> Explanation,
         mut clear: impl FnMut(&Self, EdgeId, &Message, u64, Millis) -> Clearance,
     ) {
         let counted = self.counted.drain(..);
         self.withheld.extend(counted.map(|(to, message)| Withheld {
             to,
-            evidence: evidence_for(to, &message),
+            explanation: explain(to, &message),
             message,
             barrier,
             since: now,
@@ -377,7 +377,7 @@ impl Links {
             let waited_ms = now - held.since;
             match clear(self, held.to, &held.message, held.barrier, waited_ms) {
                 Clearance::Free => {
-                    self.send_resting(held.to, held.message, None, held.evidence, now)
+                    self.send_resting(held.to, held.message, None, held.explanation, now)
                 }
                 Clearance::RestingOnReceiver(enclosed) => {
                     if let Some(run) = self.peers.get(&held.to).and_then(|peer| peer.run) {
@@ -385,7 +385,7 @@ impl Links {
                             held.to,
                             held.message,
                             Some(Resting { run, enclosed }),
-                            held.evidence,
+                            held.explanation,
                             now,
                         );
                     }

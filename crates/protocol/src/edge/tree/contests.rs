@@ -85,6 +85,10 @@ impl Tree {
         self.contests.all.contains_key(&Contested { slot, node, total })
     }
 
+    pub(super) fn has_contest_at(&self, slot: Slot) -> bool {
+        self.contests.at(slot).next().is_some()
+    }
+
     /// The slots that have open contests.
     pub fn contested_slots(&self) -> BTreeSet<Slot> {
         self.contests.all.iter().filter(|it| !it.1.is_lost).map(|it| it.0.slot).collect()
@@ -167,7 +171,7 @@ impl Tree {
         self.nodes.iter_mut().filter(|it| it.is_own).for_each(|it| it.touch(slot, self.tick));
     }
 
-    fn held_under(&self, node: Node) -> impl Iterator<Item = Node> {
+    pub(super) fn held_under(&self, node: Node) -> impl Iterator<Item = Node> {
         self.places.keys().copied().filter(move |&it| self.shape.is_under(it, node))
     }
 

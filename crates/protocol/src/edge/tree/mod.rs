@@ -21,6 +21,7 @@ mod rice;
 mod rises;
 mod saving;
 mod shape;
+mod shares;
 mod streams;
 mod totals;
 mod vector;
@@ -41,6 +42,8 @@ pub(super) use reports::{Report, Reports, Watch};
 use saving::Saving;
 pub(crate) use shape::Node;
 pub(super) use shape::Shape;
+pub(super) use shares::Explanation;
+use shares::Shares;
 pub(super) use totals::Buckets;
 use totals::Totals;
 use vector::Counts;
@@ -75,6 +78,7 @@ pub(super) struct Tree {
     pub risen: SlotSet,
     overlay: Overlay,
     contests: Contests,
+    shares: Shares,
     floor: Counts,
     saving: Saving,
 }
@@ -92,6 +96,7 @@ impl Tree {
             floor: floor::load(&mut cells, disk)?,
             overlay: Overlay::open(&mut cells, disk)?,
             contests: Contests::default(),
+            shares: Shares::default(),
             cells,
             places: BTreeMap::new(),
             nodes: Vec::new(),
@@ -323,8 +328,9 @@ impl Tree {
 
     /// What an edge that described itself so may lack.
     pub fn differences(&mut self, described: &[(Node, Buckets)]) -> Vec<(Node, Entries)> {
-        let differences = described.iter().filter_map(|(node, theirs)| {
-            Some((*node, self.nodes[*self.places.get(node)?].unlike(theirs, &mut self.cells)))
+        let differences = described.iter().map(|(node, theirs)| match self.places.get(node) {
+            Some(&place) => (*node, self.nodes[place].unlike(theirs, &mut self.cells)),
+            None => (*node, self.remembered(*node)),
         });
         differences.filter(|(_, entries)| !entries.is_empty()).collect()
     }

@@ -87,6 +87,8 @@ pub(in crate::edge) struct Reports {
     quiet_at: Millis,
     /// How many it has begun in this round.
     comparisons: u32,
+    /// How often it has asked for shares.
+    share_questions: usize,
     pub ages: Ages,
 }
 
@@ -297,6 +299,7 @@ impl Reports {
         }
         if is_new_round {
             self.on_round(io);
+            self.ask_for_shares(neighbours, tree, io);
         }
         let mut due = BTreeMap::<Node, Vec<EdgeId>>::new();
         for (&(edge, node), watcher) in &self.watchers {
@@ -326,6 +329,24 @@ impl Reports {
                 // No acknowledgement is due before the report has arrived.
                 watcher.awaited.1 = io.now + ROUND_MS + OVERDUE_MS + patience_ms;
             }
+        }
+    }
+
+    /// Asks one watcher for the [shares](super::shares) that it remembers of the silent siblings. Its
+    /// total may count more of those than this edge has heard, and would hide what this edge reports.
+    fn ask_for_shares(&mut self, neighbours: &Neighbours, tree: &Tree, io: &mut Io) {
+        let mut questions = BTreeMap::<EdgeId, Vec<_>>::new();
+        for sibling in neighbours.siblings.iter().filter(|it| it.contact.is_none()) {
+            for &(edge, watched) in self.watchers.keys() {
+                if tree.shape.is_under(sibling.node, watched) {
+                    questions.entry(edge).or_default().push((sibling.node, Buckets(Vec::new())));
+                }
+            }
+        }
+        let turn = self.share_questions % questions.len().max(1);
+        if let Some((edge, nodes)) = questions.into_iter().nth(turn) {
+            self.share_questions += 1;
+            io.send(edge, Message::Compare(nodes));
         }
     }
 

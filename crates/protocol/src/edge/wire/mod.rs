@@ -20,6 +20,7 @@ use prost::Message as _;
 use super::{
     links::Places,
     message::{Envelope, Message},
+    tree::Explanation,
 };
 use crate::{
     PROTOCOL_VERSION, WireError,
@@ -47,7 +48,8 @@ impl Envelope {
             received: self.places.received,
             features: self.features.0,
             resting: write(&self.resting),
-            subtree_evidence: write(&self.evidence),
+            subtree_evidence: write(&self.explanation.evidence),
+            shares: write(&self.explanation.shares),
             message: write(&self.message),
         };
         let mut bytes = Vec::with_capacity(1 + proto.encoded_len());
@@ -70,6 +72,7 @@ impl Envelope {
             features,
             resting,
             subtree_evidence,
+            shares,
             message,
         } = proto;
         let message = match read(message) {
@@ -77,8 +80,9 @@ impl Envelope {
             known => known?,
         };
         let (places, features) = (Places { sent, received }, Features(features));
-        let (resting, evidence) = (read(resting)?, read(subtree_evidence)?);
-        let envelope = Self { run, era, features, message, places, resting, evidence };
+        let resting = read(resting)?;
+        let explanation = Explanation { evidence: read(subtree_evidence)?, shares: read(shares)? };
+        let envelope = Self { run, era, features, message, places, resting, explanation };
         Ok(Decoded { envelope, has_unknown_fields })
     }
 }

@@ -1,0 +1,34 @@
+# A total without its shares hid a side's own adds
+
+An independent check of the edges found it: `own-sides-adds-are-hidden-in-a-split`. A read token brought a far edge a total of 100 for seven ledgers, just before a split. A ledger on its side then counted 50 more, and all stayed at 100 until the split healed.
+An edge that keeps no ledger holds only the root, and did the same among eight edges.
+
+## Cause
+
+A node is the greater of what was heard and the sum of its children. The reports that would have explained the 100 were cut off, so the 50 only filled it up.
+
+## Options
+
+| Design | |
+|---|---|
+| Edges under a node refuse its total | The far edge has shown 100, and still hides the 50. And a read token could not be honoured. |
+| Put on top what a ledger counts after it has heard the total | That needs the word of all three keepers, and doubles an add if one is wrong. |
+| Every edge holds every ledger's totals | It is the only complete cure. At 1,000 edges it takes 334 vectors on each edge and in each round, in place of 18. |
+| **Shares travel with a total, and are remembered for a while** | Chosen. They are lower bounds like any total, so they can double nothing. |
+
+The receiver merges the shares of nodes that it holds. It adds up the others, and passes them on with its own totals. An edge with a silent sibling also asks one of its watchers for that share in each round, since busy edges compare no totals.
+
+`scripts/shares.rs` splits 90 random clusters behind a total, with tall trees or with edges that keep no ledger. It also shows that both kinds hide adds when the shares are dropped.
+The scripts of contested totals now drop the shares, so that they still meet a total that nothing explains.
+
+## Cost
+
+Up to 1,024 numbers in a short report, up to 12 MB of memory, and an answer to a read token or to an edge that is catching up is two or three times as long. These are bounds and estimates, not measurements.
+
+## What is left
+
+Adds can still be hidden until a split heals, though never for good, where a total came without its shares or they are forgotten:
+
+- It came in a report, or an answer to a carrier, of over 256 cells or 1,024 shares. Reports of the parts leave at about the same time, so after one split that is about a round's adds. It is more if an edge changes sides.
+- Its edge restarted before it had passed them on, or has since heard 131,072 others.
+- Its cell was contested, or its sender is of an earlier release.
