@@ -244,6 +244,9 @@ impl Edge {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))
             }
             Message::Totals(totals) => tree.hear(&totals, io.disk),
+            // A book that is not yet whole would take a total that it lacks for a sign of lost disks.
+            Message::Levels { .. } if !ledgers.are_all_publishing() => {}
+            Message::Levels { hops, levels } => tree.hear_levels(hops, &levels, io.disk),
             Message::WantCounted(batch, theirs) => {
                 clients::reach::on_want_counted(from, batch, &theirs, &mut self.state, io)
             }

@@ -82,6 +82,11 @@ pub(super) enum Message {
     Compare(Vec<(Node, Buckets)>),
     /// The answer to a comparison.
     Totals(Vec<(Node, Entries)>),
+    /// "No keeper may have these safe levels. Show them, and pass them on over so many links."
+    Levels {
+        hops: u8,
+        levels: Entries,
+    },
 
     /// "This is what I have. Send the rest."
     Ask(Ask),

@@ -289,8 +289,9 @@ impl OwnAdds {
         }
     }
 
-    /// Empties the overlay if that is due.
+    /// Spreads the safe levels, and empties the overlay if that is due.
     pub fn on_round(&mut self, ledgers: &mut Ledgers, tree: &mut Tree, io: &mut Io) {
+        tree.send_levels(io);
         if !tree.has_overlay() || ledgers.awaits_overlaid() {
             return;
         }

@@ -143,6 +143,31 @@ fn a_phone_is_sent_a_safe_delete_from_a_set_though_no_keeper_has_it() -> Result<
 }
 
 #[test]
+fn a_safe_delete_from_a_set_reaches_its_whole_side_in_five_seconds() -> Result<()> {
+    for edges in [9, 30] {
+        let mut world = settled(edges)?;
+        world.write_over_http(A, "liked", TallyOp::Insert)?;
+        let stamp = world.prepare_op(A, "liked", TallyOp::Remove)?;
+        let (routes, last) = (world.cut_off(&[A, B, C]), EdgeId(edges - 1));
+        let away = world.isolate(last);
+        world.run_for(20_000)?;
+        let due_at = world.now + 5000;
+        assert_eq!(world.commit(D, &stamp)?, Told::Safe);
+        world.run_for(due_at - world.now)?;
+        for edge in (D.0..last.0).map(EdgeId) {
+            assert_eq!(world.read_level(edge, "liked")?, 2, "at edge {edge}");
+        }
+        world.run_for(10_000)?;
+        world.network.mend(&away);
+        world.run_for(5000)?;
+        assert_eq!(world.send_level(last, "liked")?.0, 2);
+        world.network.mend(&routes);
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_phone_is_sent_only_the_safe_level_of_a_set_that_no_keeper_has() -> Result<()> {
     let mut world = settled(6)?;
     let insert = world.prepare_op(A, "liked", TallyOp::Insert)?;

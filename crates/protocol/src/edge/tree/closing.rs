@@ -56,6 +56,7 @@ impl Tree {
         self.changes += 1;
         self.nodes.iter_mut().for_each(|node| node.forget(&closed));
         self.floor.forget(&closed);
+        self.flood.forget(&closed);
         self.shares.forget(&closed);
         self.filter_stored(disk);
         self.empty_log(disk);

@@ -14,6 +14,7 @@ mod closing;
 mod contests;
 mod entries;
 mod floor;
+mod levels;
 mod numbers;
 mod overlay;
 mod reports;
@@ -36,6 +37,7 @@ use contests::Contests;
 pub(super) use contests::Evidence;
 use driftwood_flow::Combine;
 pub(crate) use entries::Entries;
+use levels::Flood;
 use overlay::Overlay;
 pub(super) use overlay::Scope;
 pub(super) use reports::{Report, Reports, Watch};
@@ -77,6 +79,7 @@ pub(super) struct Tree {
     /// The slots at which the root or the overlay has risen since the views last emptied this.
     pub risen: SlotSet,
     overlay: Overlay,
+    flood: Flood,
     contests: Contests,
     shares: Shares,
     floor: Counts,
@@ -96,6 +99,7 @@ impl Tree {
             floor: floor::load(&mut cells, disk)?,
             overlay: Overlay::open(&mut cells, disk)?,
             contests: Contests::default(),
+            flood: Flood::default(),
             shares: Shares::default(),
             cells,
             places: BTreeMap::new(),

@@ -4,11 +4,11 @@
 //! the total that the edge knows, which may count it already. But it can be put on top of a *prior*: a
 //! total from before the add existed. Readers see the greater of such a bound and the tree.
 //!
-//! Invariant: no bound is gossiped. Bounds [join the tree](Tree::absorb_overlay) only once this edge has
+//! Invariant: no bound on a sum is gossiped. Bounds [join the tree](Tree::absorb_overlay) only once this edge has
 //! let go of their adds, and only if the keepers' totals have not overtaken them.
 //!
 //! No device is sent a bound on a sum. A cell that merges by max, as a set's does, is written as an
-//! absolute level, which can double or hide nothing. Devices are sent that [once it is safe](Tree::release_level).
+//! absolute level, which can double or hide nothing. Devices and [other edges](super::levels) are sent that [once it is safe](Tree::release_level).
 //!
 //! Cost: nothing while it is empty. Otherwise a small record for each cell, however many adds it has.
 
@@ -261,6 +261,7 @@ impl Tree {
             self.overlay.unreleased.remove(&slot);
         }
         if has_risen {
+            self.flood_level(slot);
             self.save_bounds(slot, disk);
         }
     }

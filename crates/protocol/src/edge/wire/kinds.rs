@@ -40,6 +40,9 @@ impl Wire for Message {
             Self::Report(it) => Kind::Report(write(it)),
             Self::Compare(digests) => Kind::Compare(proto::Compare { digests: write(digests) }),
             Self::Totals(totals) => Kind::Totals(proto::Totals { totals: write(totals) }),
+            Self::Levels { hops, levels } => {
+                Kind::Levels(proto::Levels { hops: write(hops), levels: opaque::write(levels) })
+            }
             Self::Ask(it) => Kind::Ask(write(it)),
             Self::Answer(it) => Kind::Answer(write(it)),
             Self::Page { nonce, page, has_answer } => Kind::Page(proto::PageOfAnswer {
@@ -163,6 +166,9 @@ impl Wire for Message {
             Kind::Report(it) => Self::Report(read(it)?),
             Kind::Compare(it) => Self::Compare(read(it.digests)?),
             Kind::Totals(it) => Self::Totals(read(it.totals)?),
+            Kind::Levels(it) => {
+                Self::Levels { hops: read(it.hops)?, levels: opaque::read(it.levels)? }
+            }
             Kind::Ask(it) => Self::Ask(read(it)?),
             Kind::Answer(it) => Self::Answer(read(it)?),
             Kind::Page(it) => Self::Page {
