@@ -258,9 +258,13 @@ impl State {
     }
 
     fn load(&mut self) -> Result<Box<Core>, Error> {
+        let spare = SpareFile::read(&self.folder.path);
         let store = self.store()?;
         // A panic may have left a transaction open.
         store.roll_back();
+        if !store.start().vouched && spare.is_some_and(|it| Core::is_behind_spare(store, &it)) {
+            return Err(OpenError::Damaged("record of the device").into());
+        }
         let (start, app, identity) = (store.start(), self.app.clone(), self.token.identity.clone());
         let open = |disk: &mut dyn Storage| Core::open(app, &identity, start, disk);
         let mut core = Box::new(self.commit(Commit::WhenThereIsRoom, open)??);

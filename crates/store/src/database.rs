@@ -16,6 +16,7 @@ use std::num::Wrapping;
 use std::path::Path;
 
 use driftwood_protocol::{STORAGE_VERSIONS, version_by_records};
+use rusqlite::config::DbConfig;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, Params, Row, params_from_iter};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -147,8 +148,11 @@ impl Database {
     pub(crate) fn declare_redo_log(&self, has_redo_log: bool) -> Result<(), StoreError> {
         self.roll_back()?;
         self.begin()?;
-        if let Some(Head { id: head, .. }) = self.head()? {
-            self.set_manifest(Manifest { head, has_redo_log, ..self.manifest(Some(head))? })?;
+        if let Some(Head { id: head, .. }) = self.head()?
+            && let manifest = self.manifest(Some(head))?
+            && manifest.has_redo_log != has_redo_log
+        {
+            self.set_manifest(Manifest { head, has_redo_log, ..manifest })?;
         }
         self.commit()
     }
@@ -414,6 +418,12 @@ impl Database {
     /// Its size, with the open transaction.
     pub(crate) fn bytes(&self) -> Result<u64, StoreError> {
         Ok(u64::from(self.number("PRAGMA page_count")?) * PAGE_BYTES)
+    }
+
+    /// Has closing leave the log as it is.
+    pub(crate) fn keep_log(&self) -> Result<(), StoreError> {
+        self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        Ok(())
     }
 
     pub(crate) fn log_bytes(&self) -> u64 {

@@ -25,6 +25,8 @@ const LITTLE_ENDIAN_MAGIC: [u8; 4] = [0x37, 0x7f, 0x06, 0x82];
 /// As the first byte of a page that is a leaf of `entries`.
 const LEAF: u8 = 0x0a;
 const LEAF_HEADER_BYTES: usize = 8;
+/// The first byte of an entry whose key and value are both short.
+const SMALL_RECORD_START: u8 = 3;
 
 /// What lies beyond the last commit that SQLite will take.
 #[derive(Default)]
@@ -35,37 +37,43 @@ pub(crate) struct Tail {
     pub(crate) has_synced_commit: bool,
     /// There are frames behind a bad header, which is synced before the first of its round is written.
     pub(crate) lacks_header: bool,
-    /// The ids of the heads in its pages, and the manifests. They may be of earlier commits, or unfinished ones.
-    heads: Vec<u128>,
+    /// The commits that its pages name. They may be earlier ones, or unfinished.
+    ids: Vec<u128>,
+    /// Those that a leaf lists as entries, since a user's value may have any bytes. Some are of earlier rounds.
     manifests: Vec<Manifest>,
 }
 
 impl Tail {
     /// Whether it has part of a commit with one of these `ids`.
     pub(crate) fn has_any(&self, ids: &[u128]) -> bool {
-        let named = self.manifests.iter().map(|it| &it.head);
-        self.heads.iter().chain(named).any(|id| ids.contains(id))
+        self.ids.iter().any(|id| ids.contains(id))
     }
 
-    /// Whether a commit after the one with this `number` had been synced. The redo log rests on `base`.
+    /// Whether a commit after the one with this `number` had been synced. The redo log rests on another, `base`.
     pub(crate) fn proves_loss_after(&self, number: u64, base: Option<u128>) -> bool {
-        let mut later = self.manifests.iter().filter(|it| it.number > number);
-        later.any(|it| it.number > number + 1 || Some(it.head) == base || self.lacks_header)
+        let is_earlier = |id| self.manifests.iter().any(|it| it.head == id && it.number < number);
+        let unsynced_max = number + u64::from(!self.lacks_header);
+        base.is_some_and(|base| self.has_any(&[base]) && !is_earlier(base))
+            || self.manifests.iter().any(|it| it.number > unsynced_max)
     }
+}
 
-    /// Looks only where a leaf says that its entries begin, since a user's value may have any bytes.
-    fn note_page(&mut self, page: &[u8]) {
-        let count = u16::from_be_bytes([page[3], page[4]]);
-        let places = page[LEAF_HEADER_BYTES..].as_chunks().0.iter().take(count.into());
-        for place in places.filter(|_| page[0] == LEAF) {
-            // A cell as small as those gives its length in one byte.
-            match page.get(usize::from(u16::from_be_bytes(*place)) + 1..).and_then(entry_at) {
-                Some((HEAD_KEY, head)) => self.heads.extend(Head::decode(head).map(|it| it.id)),
-                Some((MANIFEST_KEY, manifest)) => self.manifests.extend(Manifest::decode(manifest)),
-                _ => {}
-            }
-        }
-    }
+fn manifests_in(page: &[u8]) -> impl Iterator<Item = Manifest> {
+    let count = if page[0] == LEAF { u16::from_be_bytes([page[3], page[4]]) } else { 0 };
+    let places = page[LEAF_HEADER_BYTES..].as_chunks().0.iter().take(count.into());
+    // A cell so small gives its length in one byte.
+    let entries =
+        places.filter_map(|at| entry_at(page.get(usize::from(u16::from_be_bytes(*at)) + 1..)?));
+    entries.filter(|(key, _)| *key == MANIFEST_KEY).filter_map(|(_, value)| Manifest::decode(value))
+}
+
+/// Those of the heads and manifests anywhere in `page`, whatever has become of its header. No user knows one.
+fn ids_in(page: &[u8]) -> impl Iterator<Item = u128> {
+    memchr::memchr_iter(SMALL_RECORD_START, page).filter_map(|at| match entry_at(&page[at..])? {
+        (HEAD_KEY, head) => Some(Head::decode(head)?.id),
+        (MANIFEST_KEY, manifest) => Some(Manifest::decode(manifest)?.head),
+        _ => None,
+    })
 }
 
 pub(crate) fn path(folder: &Path) -> PathBuf {
@@ -81,8 +89,8 @@ pub(crate) fn tail(folder: &Path) -> Result<Tail, StoreError> {
 
 /// Gives up the commits that damage has cut off, so that the folder opens with those before them.
 pub(crate) fn cut(folder: &Path) -> Result<(), StoreError> {
-    let Tail { start, has_synced_commit: true, .. } = tail(folder)? else { return Ok(()) };
-    let file = File::options().write(true).open(path(folder));
+    let Tail { start, .. } = tail(folder)?;
+    let file = File::options().write(true).create(true).truncate(false).open(path(folder));
     let cut = file.and_then(|file| file.set_len(start).and_then(|()| file.sync_all()));
     cut.map_err(StoreError::at(path(folder)))
 }
@@ -116,7 +124,12 @@ fn read_tail(mut log: impl Read) -> io::Result<Tail> {
         if is_intact && is_commit {
             tail = Tail { start: end, ..Tail::default() };
         } else {
-            tail.note_page(&frame[FRAME_HEADER_BYTES..]);
+            let page = &frame[FRAME_HEADER_BYTES..];
+            tail.manifests.extend(manifests_in(page));
+            // Half will do, since the damage may be in the other.
+            if frame[8..12] == salt[..4] || frame[12..16] == salt[4..] {
+                tail.ids.extend(ids_in(page));
+            }
         }
         tail.lacks_header |= !has_header && frame != [0; FRAME_BYTES];
         tail.has_synced_commit |= is_sound && follows_lost_commit;

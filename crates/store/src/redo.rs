@@ -7,8 +7,7 @@
 //! Invariant: a record names the database's last commit as its *base*, and counts only beside that.
 //! Each begins a block, so a write that a crash tears harms no earlier one. See `journal/redo-log.md`.
 //!
-//! Invariant: before a record is written, the synced file has room for it and a block more, and is not all zeros.
-//! So no crash leaves a file that looks cut short.
+//! Invariant: a record is written only before a synced [`END_MARK`]. So no crash leaves a file without one.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -26,6 +25,8 @@ const BLOCK_BYTES: usize = 4096;
 const FILE_BYTES_MAX: usize = 24 << 20;
 /// The file grows by this many zeros at a time, since a sync is cheap only if it allocates nothing.
 const GROWTH_BYTES: usize = 256 << 10;
+/// The last bytes of the file, and of each earlier length of it until records take their place.
+const END_MARK: &[u8] = b"end of redo log";
 /// A record has this in front of its body: a checksum of the body, and the body's length.
 const FRAME_BYTES: usize = 16;
 
@@ -64,7 +65,7 @@ pub struct Replay {
     pub has_gap: bool,
     /// After the sound records there is part of one whose commit was asked about.
     pub has_damaged_commit: bool,
-    /// The file is blank, or ends within a record or a block after it, so later records may be gone.
+    /// The file has lost its end, so later records may be gone.
     pub is_cut: bool,
 }
 
@@ -86,7 +87,8 @@ impl RedoLog {
             read.map_err(StoreError::at(&path))?;
         }
         let replay = base.map(|base| Replay::read(&bytes, base, ids)).unwrap_or_default();
-        let (folder, file_bytes, end) = (folder.into(), bytes.len(), replay.end);
+        let (folder, end) = (folder.into(), replay.end);
+        let file_bytes = marked_bytes(&bytes).max(end);
         Ok((Self { folder, file, file_bytes, end, base, record: Vec::new() }, replay))
     }
 
@@ -128,7 +130,8 @@ impl RedoLog {
     fn grow_to(&mut self, bytes: usize) -> io::Result<()> {
         if bytes > self.file_bytes {
             let file_bytes = bytes.next_multiple_of(GROWTH_BYTES);
-            let filling = [&vec![0; file_bytes - self.file_bytes - 1][..], &[1]].concat();
+            let zeros = vec![0; file_bytes - self.file_bytes - END_MARK.len()];
+            let filling = [&zeros, END_MARK].concat();
             self.write(self.file_bytes, &filling)?;
             self.file_bytes = file_bytes;
         }
@@ -182,9 +185,7 @@ impl Replay {
         let rest = bytes.get(replay.end..).unwrap_or_default();
         let is_named = |&id| memchr::memmem::find(rest, &name(base, id)).is_some();
         replay.has_damaged_commit = ids.iter().any(is_named);
-        let next_bytes = claimed_bytes(rest, base).unwrap_or(0);
-        replay.is_cut = rest.len() < next_bytes.saturating_add(BLOCK_BYTES)
-            || bytes.iter().all(|&byte| byte == 0);
+        replay.is_cut = marked_bytes(bytes) <= replay.end;
         replay
     }
 }
@@ -206,12 +207,10 @@ fn encode(name: Name, writes: &Held, start: usize, record: &mut Vec<u8>) {
     record.resize(record.len().next_multiple_of(BLOCK_BYTES), 0);
 }
 
-/// The length that the record at the start of `bytes` gives itself, if it names this `base`.
-/// The two are in one sector, which a crash does not tear.
-fn claimed_bytes(bytes: &[u8], base: u128) -> Option<usize> {
-    let (length, body) = bytes.get(size_of::<u64>()..)?.split_first_chunk()?;
-    let length = usize::try_from(u64::from_le_bytes(*length)).ok()?;
-    body.starts_with(&base.to_le_bytes()).then_some(length.saturating_add(FRAME_BYTES))
+/// Where the last [`END_MARK`] ends, or 0. What follows is from a growth that a crash has interrupted.
+fn marked_bytes(bytes: &[u8]) -> usize {
+    let last = bytes.chunks_exact(GROWTH_BYTES).rposition(|it| it.ends_with(END_MARK));
+    last.map_or(0, |step| (step + 1) * GROWTH_BYTES)
 }
 
 /// The record at `start` and where the next begins, if it is sound and has this `base`.

@@ -35,6 +35,8 @@ impl<'a> Wreck<'a> {
 
     /// After [`StoreError::DamagedLog`], gives up the commits that the damage has cut off.
     pub fn cut_log(self) -> Result<(), StoreError> {
+        // It is of those commits, and would have their loss reported again.
+        _ = fs::remove_file(self.folder.join(spare::FILE_NAME));
         log::cut(self.folder)
     }
 

@@ -1,7 +1,7 @@
 //! The file that has a device's [`Spare`], on other sectors than its database.
 //!
 //! Only a salvage believes it, and takes it for old. So a crash between a commit and the write of this
-//! file does no harm, and nor does a backup that copies the two at different times.
+//! file does no harm. A database that is behind it is salvaged.
 //! Cost: one small write after each commit, and an fsync only when the spare's outline has changed.
 
 use std::fs;
@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{StoreError, folder};
 
 /// It has a checksum, a length and the bytes. What follows those is left from a longer spare.
-const FILE_NAME: &str = "driftwood.spare";
+pub(crate) const FILE_NAME: &str = "driftwood.spare";
 
 /// Keeps the file up to date.
 #[derive(Default)]
@@ -24,6 +24,11 @@ pub struct SpareFile {
 }
 
 impl SpareFile {
+    /// What the file in `folder` has, if that is sound.
+    pub fn read(folder: &Path) -> Option<Vec<u8>> {
+        read(folder)
+    }
+
     /// Writes `spare`, unless the file has it. A store must have `folder` open.
     pub fn keep(&mut self, folder: &Path, spare: Spare) -> Result<(), StoreError> {
         let before = self.written.take();

@@ -159,9 +159,10 @@ impl Store {
         store.examine()?;
         if !store.vouched {
             let is_witnessed = tail.has_any(&witnessed) || tail.lacks_header && store.is_disowned();
-            if is_witnessed || tail.proves_loss_after(manifest.number, RedoLog::base_in(&folder)) {
-                // Closing the database drops that evidence, and the next start must not trust what is left.
-                store.witness.disown();
+            let base = RedoLog::base_in(&folder).filter(|&base| Some(base) != database_head);
+            if is_witnessed || tail.proves_loss_after(manifest.number, base) {
+                // The next start must find the same.
+                store.database.keep_log()?;
                 return Err(StoreError::DamagedLog);
             }
             if manifest.has_redo_log && replay.is_cut {

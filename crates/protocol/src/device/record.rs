@@ -94,6 +94,14 @@ impl DeviceRecord {
         is_stray
     }
 
+    /// Whether `other` is the record on disk, after more writes.
+    pub fn is_behind(disk: &mut dyn Storage, other: &[u8]) -> bool {
+        let stored = disk.get(&Self::keys()[0]).and_then(|it| Self::decode(&it));
+        stored.zip(Self::decode(other)).is_some_and(|(stored, other)| {
+            stored.subject == other.subject && stored.outbox.saved < other.outbox.saved
+        })
+    }
+
     pub fn check_subject(&self, subject: &str) -> Result<(), OpenError> {
         if self.subject == subject { Ok(()) } else { Err(OpenError::Foreign("device")) }
     }

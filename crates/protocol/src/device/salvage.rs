@@ -58,6 +58,11 @@ impl Device {
         Spare { bytes, outline: (self.record.outbox.writers, held) }
     }
 
+    /// Whether `spare` knows of writes that `disk` lacks, as when the one page that they changed has gone back.
+    pub fn is_behind_spare(disk: &mut dyn Storage, spare: &[u8]) -> bool {
+        open_spare(spare).is_some_and(|(_, record)| DeviceRecord::is_behind(disk, &record))
+    }
+
     /// Whether `strays` are from a device's folder.
     pub fn has_left(strays: &Strays) -> bool {
         DeviceRecord::keys().iter().any(|key| strays.contains_key(key))
@@ -81,10 +86,7 @@ impl Device {
         carried::erase(&mut disk);
         migrate(version, &mut disk)?;
 
-        let spare: Option<(u32, Vec<RelationId>, Bytes)> =
-            spare.and_then(|it| stored::decode(it).ok());
-        let (_, spare_held, spare_record) =
-            spare.filter(|(version, ..)| SPARE_VERSIONS.contains(version)).unwrap_or_default();
+        let (spare_held, spare_record) = spare.and_then(open_spare).unwrap_or_default();
         held.extend(spare_held);
         let may_be_old = DeviceRecord::recover(&mut disk, strays, &spare_record);
         disk.scan(&subscription_key(&[]), &mut |key, _| {
@@ -117,6 +119,12 @@ impl Device {
         }
         Ok(Salvaged { disk, has_lost_writes })
     }
+}
+
+/// The subscriptions, and the record.
+fn open_spare(bytes: &[u8]) -> Option<(Vec<RelationId>, Bytes)> {
+    let (version, held, record) = stored::decode::<(u32, _, _)>(bytes).ok()?;
+    SPARE_VERSIONS.contains(&version).then_some((held, record))
 }
 
 /// Notes beside the record whether `relation` is held, since damage may take all of its download.

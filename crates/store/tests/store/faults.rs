@@ -187,7 +187,7 @@ fn a_flipped_bit_in_the_log_is_reported_and_in_its_last_commit_too_if_the_witnes
 }
 
 #[test]
-fn a_bad_sector_at_the_start_of_the_log_is_reported_once() {
+fn a_bad_sector_at_the_start_of_the_log_is_reported_until_the_log_is_cut() {
     let machine = Machine::new();
     let (log, _) = log_of_a_killed_store(&machine);
     fs::create_dir(machine.path("no-witnesses")).unwrap();
@@ -197,6 +197,8 @@ fn a_bad_sector_at_the_start_of_the_log_is_reported_once() {
             damaged[..bytes].fill(filling);
             let opened = open_with_log(&machine, &damaged, witnesses);
             assert!(matches!(opened, Err(StoreError::DamagedLog)), "{bytes} bytes: {opened:?}");
+            assert!(matches!(machine.try_open("a"), Err(StoreError::DamagedLog)));
+            driftwood_store::Wreck::open(&machine.path("a")).unwrap().cut_log().unwrap();
             assert_eq!(contents(&mut machine.open("a"), &[]).len(), 1);
         }
     }

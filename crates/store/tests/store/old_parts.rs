@@ -45,8 +45,10 @@ fn a_redo_log_that_has_lost_its_end_is_an_old_disk_though_the_witness_is_gone() 
 
     let log = fs::read(machine.path("edge/driftwood.redo")).unwrap();
     let zeros = vec![0; log.len()];
+    let zeroed_end = [&log[..30 * PAGE], &zeros[30 * PAGE..]].concat();
     let cuts = (0..log.len()).step_by(PAGE).flat_map(|at| [&log[..at], &log[..at + 60]]);
-    for (n, left) in cuts.chain([&log[..], &zeros]).map(Some).chain([None]).enumerate() {
+    for (n, left) in cuts.chain([&log[..], &zeros, &zeroed_end]).map(Some).chain([None]).enumerate()
+    {
         let name = format!("rebooted-{n}");
         machine.copy("edge", &name);
         let path = machine.path(&name).join("driftwood.redo");
@@ -88,5 +90,44 @@ fn lost_commits_are_reported_without_the_witness_and_the_next_start_still_knows(
     damaged[in_the_last_frame_of_b] ^= 1;
     fs::write(machine.path("rebooted/driftwood.db-wal"), damaged).unwrap();
     assert!(matches!(machine.try_open("rebooted"), Err(StoreError::DamagedLog)));
-    assert!(machine.open("rebooted").is_disowned());
+    machine.copy("rebooted", "again");
+    assert!(matches!(machine.try_open("again"), Err(StoreError::DamagedLog)));
+}
+
+/// As `2c0f1acd` leaves a folder.
+fn drop_manifest(machine: &Machine, name: &str) {
+    let database = rusqlite::Connection::open(machine.path(name).join("driftwood.db")).unwrap();
+    assert_eq!(database.execute("DELETE FROM entries WHERE key = ?", [b"\0manifest"]), Ok(1));
+}
+
+#[test]
+fn a_folder_without_a_manifest_has_sound_snapshots_before_its_first_commit_and_after() {
+    let machine = Machine::new();
+    save(&mut machine.open("edge"), b"key", b"value");
+    drop_manifest(&machine, "edge");
+    let mut store = machine.open("edge");
+    for name in ["before", "after"] {
+        let copy = machine.path(name);
+        fs::create_dir(&copy).unwrap();
+        driftwood_store::snapshot(&machine.path("edge"), &copy.join("driftwood.db")).unwrap();
+        driftwood_store::verify_snapshot(&copy).unwrap();
+        save(&mut store, b"more", name.as_bytes());
+    }
+}
+
+#[test]
+fn no_byte_of_the_commit_under_the_redo_log_hides_its_loss() {
+    let machine = Machine::new();
+    let mut store = machine.open("edge");
+    save(&mut store, b"base", b"0");
+    let log = fs::read(machine.path("edge/driftwood.db-wal")).unwrap();
+    store.set_busy(true);
+    save(&mut store, b"logged", b"1");
+    for at in (log.len() - PAGE..log.len()).filter(|&at| log[at] != 0) {
+        machine.copy("edge", "rebooted");
+        let mut damaged = log.clone();
+        damaged[at] ^= 1;
+        fs::write(machine.path("rebooted/driftwood.db-wal"), damaged).unwrap();
+        assert!(matches!(machine.try_open("rebooted"), Err(StoreError::DamagedLog)), "byte {at}");
+    }
 }
