@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Not taken.** To repeat a lost report on standard error. That of `webhook add` has a secret.
+
+**Wrong guess.** That only standard output mattered. An independent check of the fix closed standard error too, and a line of progress panicked in the middle of a `retire` (`closed-pipe-aborts-a-retirement`).

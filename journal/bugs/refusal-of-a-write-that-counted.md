@@ -13,3 +13,5 @@
 **Cost.** Programs meet a new code. Once a key has been dropped, a mangled stamp gets it too.
 
 **Not taken.** To name the key in the stamp: stamps of `2c0f1acd` have no name, so the modest answer is needed anyway. To answer `unavailable`, which old programs know: they would retry for ever.
+
+**Wrong guess.** That no program of ours went by the old code. `follow` did, and never started after a rotation, as an independent check of the fix showed (`follower-never-starts-after-a-seal-key-is-dropped`).

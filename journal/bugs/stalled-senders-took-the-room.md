@@ -13,3 +13,5 @@
 **Cost.** A lock for each read and for each piece of a body. While strangers hold all 256 places, a first request of over 32 KB is turned away.
 
 **Not taken.** A lower limit on headers, since a read token in a URL may be long. A reserve for small bodies, since 32 subjects could fill that with small ones. To end the largest body, since many small stalled ones would then push out an honest return.
+
+**Wrong guess.** That few honest connections stay without a token. A balancer's pool does, and an independent check of the fix had some of 300 reset (`kept-connections-without-a-token-are-reset`). Such a connection is now closed after a reply, at 16 KB.

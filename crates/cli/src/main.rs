@@ -1,5 +1,13 @@
 //! The `driftwood` command.
 
+// These take the place of the standard macros, which panic if standard error is closed or full.
+macro_rules! eprint {
+    ($($words:tt)*) => { drop(std::io::Write::write_fmt(&mut std::io::stderr(), format_args!($($words)*))) };
+}
+macro_rules! eprintln {
+    ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
+}
+
 mod answer;
 mod check;
 mod claims;

@@ -84,6 +84,11 @@ impl Client {
         self.retrying(|client| client.tokens.reached_by(&client.endpoint))
     }
 
+    /// The same, with no second try. `None` if the present edge cannot join the tokens.
+    pub fn read_token_at_hand(&mut self) -> Option<String> {
+        self.tokens.for_read(&self.endpoint).ok().flatten()
+    }
+
     /// Lets reads go backward. A token that stands for many counts can be checked only with the
     /// edge that gave it, so this is the way on if that edge is gone.
     pub fn forget_read_tokens(&mut self) {

@@ -56,6 +56,11 @@ impl Tokens {
         (self.latest, self.issuer) = (Some(token), edge.url.clone());
     }
 
+    /// Whether one token stands for them all, and `edge` gave it.
+    pub fn are_from(&self, edge: &Endpoint) -> bool {
+        self.issuer == edge.url && self.set_aside.is_empty() && self.streamed.is_none()
+    }
+
     pub fn note_streamed(&mut self, token: &str) {
         self.streamed = Some(token.into());
     }

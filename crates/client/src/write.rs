@@ -20,15 +20,24 @@ impl Client {
     }
 
     /// The same, for a part of a longer job. It follows all that this client has read and written, so it fails
-    /// if its effect depends on those and no edge in reach has them.
+    /// if no edge in reach has those.
     pub fn write_in_order(
         &mut self,
         ops: Vec<Operation>,
         wait: Durability,
     ) -> Result<WriteReply, Error> {
-        let commutes = |op| matches!(op, &Operation::Add { .. } | &Operation::Offer { .. });
-        let stamp =
-            if ops.iter().all(commutes) { self.prepare(ops) } else { self.prepare_in_order(ops) }?;
+        let stamp = match self.prepare_in_order(ops.clone()) {
+            // A token is void once its seal key is dropped. The edge that gave it has reached it all the same.
+            Err(Error::Refused { code: ErrorCode::Invalid, .. })
+                if self.tokens.are_from(&self.endpoint) =>
+            {
+                let request = PrepareRequest { ops, token: None };
+                let PrepareReply { stamp } = self.endpoint.post("/v1/write/prepare", &request)?;
+                self.forget_read_tokens();
+                stamp
+            }
+            prepared => prepared?,
+        };
         self.send_commit(stamp, wait, false)
     }
 

@@ -46,12 +46,17 @@ impl Writer {
         for mut write in logged {
             match settle(&mut client, &mut write) {
                 // Another subject made the stamp. If the cluster's keys have changed, the token is void too.
-                Err(error) if has_code(&error, ErrorCode::Invalid) => match client.read_token() {
-                    Err(Error::Refused { code: ErrorCode::Invalid, .. }) => {
-                        client.forget_read_tokens()
+                Err(error)
+                    if has_code(&error, ErrorCode::Invalid)
+                        || has_code(&error, ErrorCode::InDoubt) =>
+                {
+                    match client.read_token() {
+                        Err(Error::Refused { code: ErrorCode::Invalid, .. }) => {
+                            client.forget_read_tokens()
+                        }
+                        outcome => _ = outcome?,
                     }
-                    outcome => _ = outcome?,
-                },
+                }
                 Err(error) if has_code(&error, ErrorCode::Behind) => {
                     return Err(error.context(
                         "no edge that answers has the follower's earlier writes (if the cluster \

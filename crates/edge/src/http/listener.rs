@@ -5,8 +5,13 @@
 
 use std::{future, io, pin::pin, sync::Arc, time::Duration};
 
-use axum::{Router, body::Body};
-use futures_util::FutureExt;
+use axum::{
+    Router,
+    body::Body,
+    http::{HeaderValue, header::CONNECTION},
+    response::Response,
+};
+use futures_util::{FutureExt, TryFutureExt};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
@@ -124,6 +129,13 @@ impl Guest {
         }
     }
 
+    fn dismiss_if_due(&self, mut response: Response) -> Response {
+        if self.visitor.should_leave() {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
     fn socket(&self, stream: TcpStream, service: &Service) -> Socket {
         let stream = service.network.admit_client(Box::new(stream));
         let socket = Socket::new(stream, service.metrics.client_wire.clone(), None, WRITE_LIMIT);
@@ -207,7 +219,8 @@ async fn answer_requests(
 ) -> hyper::Result<Ending> {
     // Boxed, so that a connection holds a handler's memory only while it has a request.
     let handle = service_fn(|request: hyper::Request<_>| {
-        respond(router, service, &guest.visitor, turn, request.map(Body::new)).boxed()
+        let responding = respond(router, service, &guest.visitor, turn, request.map(Body::new));
+        responding.map_ok(|response| guest.dismiss_if_due(response)).boxed()
     });
     let stream = InspectReader::new(stream, |bytes: &[u8]| {
         if !guest.visitor.may_send(bytes.len()) {

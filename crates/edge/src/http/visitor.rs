@@ -93,6 +93,11 @@ impl Visitor {
         *sent <= STRANGER_BYTES || place.is_some()
     }
 
+    /// Whether it should be asked to connect anew, before small requests add up to too much.
+    pub fn should_leave(&self) -> bool {
+        lock(&self.0).stranger.0 > STRANGER_BYTES / 2
+    }
+
     pub fn verify(
         &self,
         token: &str,

@@ -229,9 +229,7 @@ fn a_wiped_elector_has_no_vote_on_a_repair() -> Result<()> {
     Ok(())
 }
 
-/// Gives the cluster three times its `replace-after` to repair the ledgers of `dead`, and says what it awaits.
-fn assert_repairs(mut world: World, dead: EdgeId, known_wait: RepairWait) {
-    world.run_for(30_000).unwrap();
+fn assert_has_repaired(world: &World, dead: EdgeId, known_wait: RepairWait) {
     let waits = world.status(A).repairs_await;
     assert!(!waits.contains(&known_wait), "the repair waits for an operator");
     assert_eq!(world.layout.ledgers_of(dead).count(), 0, "{waits:?}");
@@ -246,7 +244,7 @@ fn known_issue_an_elector_that_restarts_while_another_is_dead_stops_repairs() {
     world.inject(Fault::PowerLoss, B, 0, 1000).unwrap();
     world.run_for(30_000).unwrap();
     assert!(!world.status(B).catching_up, "{ASTRAY}");
-    assert_repairs(world, C, RepairWait::Electors(vec![A, B, C]));
+    assert_has_repaired(&world, C, RepairWait::Electors(vec![A, B, C]));
 }
 
 #[test]
@@ -254,7 +252,8 @@ fn known_issue_an_elector_that_restarts_while_another_is_dead_stops_repairs() {
 fn known_issue_two_silent_electors_stop_repairs() {
     let mut world = healing(9).unwrap();
     kill_for_long(&mut world, [B, C, D]).unwrap();
-    assert_repairs(world, D, RepairWait::Electors(vec![A, B, C]));
+    world.run_for(30_000).unwrap();
+    assert_has_repaired(&world, D, RepairWait::Electors(vec![A, B, C]));
 }
 
 #[test]
@@ -263,7 +262,8 @@ fn known_issue_a_keeper_that_loses_its_witness_as_its_mate_dies_stops_repairs() 
     let mut world = healing(9).unwrap();
     kill_for_long(&mut world, [D]).unwrap();
     world.inject(Fault::PowerLoss, E, 0, 1000).unwrap();
-    assert_repairs(world, D, RepairWait::SecondKeeper(SECOND));
+    world.run_for(30_000).unwrap();
+    assert_has_repaired(&world, D, RepairWait::SecondKeeper(SECOND));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 //! while the last is being written.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     iter::Fuse,
     panic::resume_unwind,
     process,
@@ -19,7 +19,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use driftwood_client::{
     Client, Error,
-    api::{Durability, ErrorCode, Operation, WriteReply},
+    api::{Durability, ErrorCode, Operation, RelationKind, WriteReply},
 };
 use indicatif::ProgressBar;
 
@@ -72,6 +72,7 @@ pub(super) fn write(
     let mut queue = Queue { lines: lines.fuse(), unwritten: VecDeque::new(), failure: None };
     let (mut written, mut lines_done, mut last) = (0, skip, None);
     let mut bytes_max = BATCH_BYTES;
+    let ordered = ordered_variables(client).map_err(|error| stopped(&error.into(), skip))?;
     stop_between_batches(skip, progress.clone())?;
     // Only a file has a length. A pipe may stay silent, and that must not hold up a batch's outcome.
     let reads_ahead = progress.length().is_some_and(|bytes| bytes > 0);
@@ -86,7 +87,10 @@ pub(super) fn write(
         }
         let Some(&last_line) = line_numbers.last() else { break };
         let outcome = thread::scope(|scope| {
-            let writing = scope.spawn(|| client.write_in_order(ops, wait));
+            let needs_order = ops.iter().any(|op| ordered.contains(op.variable()));
+            let write = if needs_order { Client::write_in_order } else { Client::write };
+            let client = &mut *client;
+            let writing = scope.spawn(move || write(client, ops, wait));
             if reads_ahead {
                 queue.fill(line_count, bytes_max);
             }
@@ -114,7 +118,16 @@ pub(super) fn write(
         last = Some(WriteReply { state: wait, ..reply });
         progress.set_message(format!("{} written", counted(written, "line")));
     }
-    Ok(last.map(|reply| (written, reply)))
+    // The last batch's token would let a read pass that lacks the others. No edge takes an empty one.
+    let token = client.read_token_at_hand().unwrap_or_default();
+    Ok(last.map(|reply| (written, WriteReply { token, ..reply })))
+}
+
+/// The variables on which a write's effect depends on the earlier ones.
+fn ordered_variables(client: &mut Client) -> Result<BTreeSet<String>, Error> {
+    let relations = client.schema()?.relations.into_iter();
+    let ordered = relations.filter(|it| matches!(it.kind, RelationKind::Table | RelationKind::Set));
+    Ok(ordered.map(|it| it.name).collect())
 }
 
 /// Has Ctrl-C, SIGTERM and SIGHUP wait for the open batch, and then say where to go on from. The

@@ -34,7 +34,7 @@ pub(super) struct Admitted<'a> {
     pub declined: Runs,
     /// How many updates the upload had.
     pub offered: usize,
-    /// The present token's role, and then the earlier one's if the upload needed that.
+    /// Those whose limits set its price: of the token that allows it, or of both.
     pub roles: Vec<&'a str>,
 }
 
@@ -71,7 +71,12 @@ impl<'a> Rights<'a> {
                 return Err(refusal);
             }
             roles.extend(self.earlier().map(|it| it.role.as_str()));
-            if batch.is_ok() && self.earlier().is_none_or(|it| check(it, app, &updates).is_err()) {
+            if let Some(earlier) = self.earlier().filter(|it| check(it, app, &updates).is_ok()) {
+                // A subject that is no longer a server is not trusted as one.
+                if !state.edits.latest.app().may_write_tables(&earlier.role) {
+                    roles = vec![&earlier.role];
+                }
+            } else if batch.is_ok() {
                 may_sift()?;
                 declined = self.sift(app, &updates, base.seq);
                 if declined.is_empty() {

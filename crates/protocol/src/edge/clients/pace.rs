@@ -153,7 +153,7 @@ impl Price {
 
     /// Of checked `updates` of so many `bytes`, without the amounts of the first `counted`. `None` if
     /// the role is trusted: it has no limits on these tallies, or could fill a table instead.
-    /// `roles` has the token's role, and then any under which the updates were saved.
+    /// Of several `roles`, the least limits count, and only the first may be trusted.
     pub fn of_updates(
         roles: &[&str],
         updates: &Updates,
