@@ -1,4 +1,4 @@
-//! The command of an earlier release, built from the history, for the cases that run two releases.
+//! The commands of earlier releases, built from the history, for the cases that run two releases.
 
 use std::{fs, path::PathBuf, process::Command};
 
@@ -6,26 +6,32 @@ use anyhow::Result;
 
 use crate::shell::{self, cargo};
 
-/// The last release with another storage version than `2c0f1acd`.
-const COMMIT: &str = "b61d631c";
+/// The last release, and the last with another storage version than that. A case finds each in `BIN_` and its name.
+pub const COMMITS: [&str; 2] = ["2c0f1acd", "b61d631c"];
 
-/// The fault cases that run it.
-pub const CASES: &[&str] =
-    &["rollback-drops-webhook-events", "status-shows-one-build-for-two-releases"];
+/// The fault cases that run one.
+pub const CASES: &[&str] = &[
+    "backup-after-an-upgrade-is-called-damaged",
+    "old-game-is-current-with-other-rows-on-a-closed-day",
+    "page-from-before-the-upgrade-turns-the-check-off",
+    "rollback-drops-webhook-events",
+    "status-shows-one-build-for-two-releases",
+    "upgrade-serves-a-damaged-log-as-whole",
+];
 
-/// An archive, or a shallow clone, lacks it.
+/// An archive, or a shallow clone, lacks them.
 pub fn is_in_history() -> bool {
-    shell::succeeds(git().args(["cat-file", "-e", COMMIT]))
+    COMMITS.iter().all(|commit| shell::succeeds(git().args(["cat-file", "-e", commit])))
 }
 
-/// Builds it unless that has been done, and returns the folder that has `driftwood`.
-pub fn build() -> Result<PathBuf> {
-    let folder = shell::target()?.join(COMMIT);
+/// Builds `commit` unless that has been done, and returns the folder that has `driftwood`.
+pub fn build(commit: &str) -> Result<PathBuf> {
+    let folder = shell::target()?.join(commit);
     let (program, source) = (folder.join("driftwood"), folder.join("source"));
     if !program.exists() {
         fs::create_dir_all(&source)?;
         let archive = source.join("source.tar");
-        shell::run(git().args(["archive", COMMIT, "--output"]).arg(&archive))?;
+        shell::run(git().args(["archive", commit, "--output"]).arg(&archive))?;
         shell::run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&source))?;
         let mut build =
             cargo("build --release --locked --package driftwood-cli --target-dir target");

@@ -23,6 +23,8 @@ pub const PROGRAMS: &[(&str, &str)] = &[
     ("openssl", "openssl"),
     ("/usr/sbin/nft", "nftables"),
     ("strace", "strace"),
+    ("mcs", "mono-mcs"),
+    ("mono", "mono-runtime"),
     ("pg_ctlcluster", "postgresql"),
 ];
 
@@ -33,7 +35,9 @@ pub fn run(words: &[String]) -> Result<()> {
     let mut cases = Command::new("python3");
     cases.arg(shell::root().join("faults/run")).arg("--bin").arg(shell::target()?.join("release"));
     if earlier::is_in_history() {
-        cases.env("BIN_B61D631C", earlier::build()?);
+        for commit in earlier::COMMITS {
+            cases.env(format!("BIN_{}", commit.to_uppercase()), earlier::build(commit)?);
+        }
     }
     shell::run(cases.args(words))
 }

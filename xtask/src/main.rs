@@ -29,7 +29,7 @@ use clap::Parser;
 enum Chore {
     /// Build an earlier release for the fault cases, as a step of `test`.
     #[command(hide = true)]
-    BuildEarlier,
+    BuildEarlier { commit: String },
     /// Take phones offline, kill an edge, bring them back, and check every count.
     #[command(disable_help_flag = true)]
     Demo {
@@ -80,7 +80,7 @@ enum Chore {
 
 fn main() -> ExitCode {
     let outcome = match Chore::parse() {
-        Chore::BuildEarlier => earlier::build().map(drop),
+        Chore::BuildEarlier { commit } => earlier::build(&commit).map(drop),
         Chore::Demo { arguments } => demo::run(&arguments),
         Chore::Faults { words } => faults::run(&words),
         Chore::Fuzz(options) => fuzz::run(&options),

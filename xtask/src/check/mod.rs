@@ -101,7 +101,9 @@ fn run_untimed(steps: &Steps, plan: &Plan) -> Result<Option<Programs>> {
     if plan.runs(FAULT_CASES) {
         chains.push(vec![("release build", cargo(faults::BUILD))]);
         if earlier::is_in_history() {
-            chains.push(vec![("earlier release", xtask(&["build-earlier"])?)]);
+            for commit in earlier::COMMITS {
+                chains.push(vec![(commit, xtask(&["build-earlier", commit])?)]);
+            }
         }
     }
 
