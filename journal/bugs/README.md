@@ -23,6 +23,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Edges that were short of CPU made each other slower, and never recovered from a split](collapse-after-a-split.md)
 - [`replace` did not say whom it waited for, and `cluster up` gave up on an edge that was catching up](commands-that-waited-in-silence.md)
 - [A file that passed the check of its joins could still use up an edge's memory](computed-text.md)
+- [Connections trusted servers that `psql` refuses, and showed a password](connections-were-laxer-than-psql.md)
 - [A phone that crossed a partition listed the wrong ads, and was told that it was current](crossing-a-partition.md)
 - [A sync said "current" of a view that it had never fetched](current-without-a-new-subscription.md)
 - [After half a million abandoned stamps, a phone could not sync at another edge](cursor-outgrew-a-sync.md)
@@ -46,12 +47,17 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A lone edge took any missing witness for a reboot](erased-witness-taken-for-a-reboot.md)
 - [A command's exit status followed its output, and not its effect](exit-status-followed-the-output.md)
 - [A balance of zero, and an empty table, did not survive an export and an import](export-and-import-differ.md)
+- [The export did not notice a lost commit, and did not always wait for a standby](export-missed-a-lost-commit.md)
+- [`export --once` succeeded before all was exported](export-once-ended-early.md)
+- [`export --to` took a connection string for a folder](export-took-an-address-for-a-folder.md)
 - [The simulator failed sound histories](false-alarms-of-the-simulator.md)
 - [A cut-off keeper believed a phone which said that its batch had been safe](false-claim-of-safe.md)
 - [A keeper skipped a batch that it held](filler-passed-a-held-batch.md)
 - [`rotate --finish` reported success while the old key was still good](finish-did-nothing.md)
 - [Two of a new cluster's three edges could not retire the third](first-edge-has-no-vote.md)
 - [Open: a keeper that is catching up is sent a page of batches that it has](first-page-sent-again.md)
+- [A follower stopped every commit of the primary](follower-became-the-synchronous-standby.md)
+- [A follower missed commits at its start](follower-missed-commits-at-its-start.md)
 - [A forked child wrote to its parent's folder, or unlocked it by exiting](forked-child-shares-the-folder.md)
 - [Two bodies under one stamp left a total that hid later counts](forked-stamp.md)
 - [Open: five limits that turned out to be bugs](found-by-reading.md)
@@ -168,6 +174,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Views that grew after their file was applied could use up an edge's memory together](views-that-grow-together.md)
 - [An edge that was far behind answered reads as if it were not](stale-counts-at-a-slow-edge.md)
 - [A late batch took a total past the barrier](late-batch-passed-the-barrier.md)
+- [`retire`, `replace` and a rollback dropped a webhook's waiting events](webhook-queues-were-not-counted-as-data.md)
 - [One `why` could use up an edge's memory](why-memory.md)
 - [One update of a wide row stopped its edge for half a minute](wide-update.md)
 - [A link's window forgot what was queued whenever the peer's run changed](window-forgot-its-queue.md)
