@@ -40,6 +40,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A wiped edge answered without a safe count that it had carried to a distant keeper](distant-keeper.md)
 - [Doubt reached beyond the last add that a lost total hides](doubt-beyond-the-hidden.md)
 - [`ledger doubts` listed a write that its phone was not told of, and was right](doubts-beyond-the-phones.md)
+- [An unfinished download took the room of writes](download-took-the-room-of-writes.md)
 - [A view that took a dropped one's name broke old games](dropped-views-name.md)
 - [An edge on its earlier folder undid a restore](earlier-folder-undid-a-restore.md)
 - [`backup` could succeed with no snapshot at all](empty-backup.md)
@@ -50,6 +51,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [The export did not notice a lost commit, and did not always wait for a standby](export-missed-a-lost-commit.md)
 - [`export --once` succeeded before all was exported](export-once-ended-early.md)
 - [`export --to` took a connection string for a folder](export-took-an-address-for-a-folder.md)
+- [A failed `replace` later shut out a healthy edge](failed-replace-evicted-an-edge.md)
 - [The simulator failed sound histories](false-alarms-of-the-simulator.md)
 - [A cut-off keeper believed a phone which said that its batch had been safe](false-claim-of-safe.md)
 - [A keeper skipped a batch that it held](filler-passed-a-held-batch.md)
@@ -58,6 +60,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Open: a keeper that is catching up is sent a page of batches that it has](first-page-sent-again.md)
 - [A follower stopped every commit of the primary](follower-became-the-synchronous-standby.md)
 - [A follower missed commits at its start](follower-missed-commits-at-its-start.md)
+- [A phone panicked after a day had closed](forgotten-view-panics-after-a-day-closes.md)
 - [A forked child wrote to its parent's folder, or unlocked it by exiting](forked-child-shares-the-folder.md)
 - [Two bodies under one stamp left a total that hid later counts](forked-stamp.md)
 - [Open: five limits that turned out to be bugs](found-by-reading.md)
@@ -96,12 +99,14 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
 - [A lost disk took only part of a write with edits and adds](mixed-write-in-part.md)
 - [A new edge took writes that the cluster forbade](new-edge-had-no-rules.md)
+- [Capped ads came back while a phone took a new SQL file](new-limits-met-old-counts.md)
 - [A view with large values could not be paged](next-too-large.md)
 - [An offline phone was refused a write that it could have made online](offline-write-refused.md)
 - [An old page, or a redo log without its end, was served as whole](old-parts-served-as-whole.md)
 - [An older row came back until the write that removed it arrived](older-row-comes-back.md)
 - [One bad sector could take both copies of a phone's record](one-sector-took-both-records.md)
 - [Damage to a page's header hid rows from a running replica](page-header-hides-rows.md)
+- [A phone with a right clock went back days](phone-goes-back-days.md)
 - [A `PN_COUNTER` stopped counting in silence](pn-counter-stops.md)
 - [A power cut in a large write was called damage](power-cut-called-damage.md)
 - [After a power cut, edges waited for one that had died long before](power-cut-with-witnesses-in-memory.md)
@@ -115,14 +120,19 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A phone could be reset while a retired edge still held what it had been shown](reset-without-a-retired-edge.md)
 - [`restore --all` dropped a batch that lay behind a gap](restore-dropped-a-batch-behind-a-gap.md)
 - [`restore` dropped edits and batches that its backup had](restore-dropped-edits.md)
+- [What a restore had undone came back](restore-fenced-nothing-off.md)
 - [A cluster that was restored with an older folder never became ready](restore-with-old-keys.md)
+- [Restored folders lacked parts of the backup](restored-folders-lacked-parts-of-the-backup.md)
 - [`retire` dropped adds that were waiting for a ledger that did not exist yet](retire-after-an-interrupted-seal.md)
+- [Two retirements after an interrupted `grow` left one keeper](retire-left-a-lone-keeper.md)
+- [A return never ended on a link that drops](return-never-ends-on-a-link-that-drops.md)
 - [One `revoke` on a fast clock undid all revocations, and later ones too](revoke-with-a-fast-clock.md)
 - [A revoked token finished a slow request](revoked-token-finished-its-request.md)
 - [An edge owed for roll calls without bound](roll-call-debt.md)
 - [`rotate` went on waiting for an edge that had been retired](rotation-waited-for-a-retired-edge.md)
 - [A phone was sent rows that its view leaves out](rows-outside-a-view.md)
 - [A batch was called safe on a copy that was gone, or that nobody would wait for](safe-decided-in-two-ways.md)
+- [A safe delete from a set stayed at its edge](safe-delete-stayed-at-its-edge.md)
 - [As a cluster shrank, an add was called safe on one disk](safe-on-one-edge-as-the-cluster-shrinks.md)
 - [Salvage dropped intact writes, and could forget a subscription](salvage-dropped-what-was-intact.md)
 - [After a seal, an add was called safe and did not count](seal-hid-a-safe-add.md)
@@ -130,6 +140,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [The length of a sealed edit showed the length of its values](sealed-edit-length.md)
 - [A second `replace` handed out the lost machine's keys again](second-replace.md)
 - [Refusals told a writer which keys were in a set](set-refusals.md)
+- [A write to a set did nothing, because it was stamped from what was shown](set-writes-stamped-from-what-is-shown.md)
 - [A seventh `rotate authority` locked out old clients](seventh-authority.md)
 - [`status` called a ledger whole while its phones waited for a seal](short-ledger-called-whole.md)
 - [A clone's add counted twice at a keeper that had just lost its disk](shortfall-counted-twice.md)
@@ -167,9 +178,12 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`token --save` overwrote any file](token-overwrote-a-file.md)
 - [Abandoned stamps made every read token longer, until none was accepted](tokens-after-abandoned-stamps.md)
 - [A total that had outlived its batches hid adds that were called safe](total-without-its-batches.md)
+- [A total without its shares hid a side's own adds](total-without-its-shares.md)
+- [What two keepers had folded hid later adds](totals-of-a-pair-hid-adds.md)
 - [A restore that was never used stopped the live cluster](unused-restore.md)
 - [An update behind a destroyed one never counted](update-behind-a-destroyed-one.md)
 - [An updated game showed an empty view until its next sync](updated-game-offline.md)
+- [An updated game refused writes until it synced](updated-game-refused-writes.md)
 - [A device's folder from the last release would not have opened](version-3-folders.md)
 - [Views that grew after their file was applied could use up an edge's memory together](views-that-grow-together.md)
 - [An edge that was far behind answered reads as if it were not](stale-counts-at-a-slow-edge.md)
