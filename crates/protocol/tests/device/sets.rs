@@ -10,7 +10,8 @@ use crate::{cluster::Cluster, phone::Phone};
 const VARIABLES: &str = "
     CREATE SET muted (id BIGINT);
     CREATE TABLE plays (id BIGINT PRIMARY KEY, count COUNTER);
-    GRANT ALL ON muted, plays TO phone;";
+    CREATE TABLE songs (id BIGINT PRIMARY KEY);
+    GRANT ALL ON muted, plays, songs TO phone;";
 const VIEWS: &str = "
     CREATE VIEW low AS SELECT id FROM muted WHERE id < 100;
     CREATE VIEW mine AS SELECT id FROM muted WHERE id = (auth.jwt() ->> 'id')::BIGINT;
@@ -108,17 +109,20 @@ fn a_phone_writes_on_from_its_own_writes_after_a_reset() {
 #[test]
 fn an_edge_writes_on_from_a_phones_write_that_it_has_not_shown_yet() {
     let (mut cluster, _) = start(6);
-    for seat in 0..6 {
-        let mut phone = Phone::built_with(APP.clone(), &format!("phone {seat}"), "phone");
-        let (inserted, removed) = (i64::from(seat), 10 + i64::from(seat));
+    for number in 0..12 {
+        let (seat, key, is_removed) = (number % 6, i64::from(number), number >= 6);
+        let mut phone = Phone::built_with(APP.clone(), &format!("phone {number}"), "phone");
+        // A batch that comes with a download is shown at once only where it changes that.
+        phone.device.subscribe(&mut phone.disk, id("songs")).unwrap();
         let plays = (0..5000).map(|key| (id("plays"), key.into(), TallyOp::Add(1)));
         phone.device.write(&mut phone.disk, plays).unwrap();
-        write(&mut phone, inserted, TallyOp::Insert);
-        write(&mut phone, removed, TallyOp::Insert);
-        write(&mut phone, removed, TallyOp::Remove);
+        write(&mut phone, key, TallyOp::Insert);
+        if is_removed {
+            write(&mut phone, key, TallyOp::Remove);
+        }
         assert!(phone.sync(&mut cluster, seat).safe);
-        write_at(&mut cluster, seat, inserted, TallyOp::Remove);
-        write_at(&mut cluster, seat, removed, TallyOp::Insert);
+        let opposite = if is_removed { TallyOp::Insert } else { TallyOp::Remove };
+        write_at(&mut cluster, seat, key, opposite);
     }
-    assert_eq!(muted(&mut cluster), Vec::from_iter(10..16));
+    assert_eq!(muted(&mut cluster), Vec::from_iter(6..12));
 }
