@@ -13,3 +13,5 @@
 **Cost.** One more look at the charter for each request, with no signature check.
 
 **Not taken.** To race every handler against the revocation, as streams do. A write that the core had taken would then be answered 401, which says that it changed nothing.
+
+**Wrong guess.** That every route has the core judge its grant. The export did not, as an independent check of the fix showed (`revoked-export-finishes-a-slow-request`).

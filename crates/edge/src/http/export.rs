@@ -56,6 +56,7 @@ pub(super) async fn drain(
 ) -> Result<Bytes, Failure> {
     require_exporter(&service, &caller)?;
     let request = service.receive(body, body::SMALL_BYTES).await?;
+    require_exporter(&service.refreshed(), &caller)?;
     let request = DrainRequest::decode(&request).map_err(Refusal::from)?;
     let Response::Drained(page) = service.inbox.request(Request::Drain(request)).await? else {
         unreachable!("a drain is answered by Drained");
