@@ -8,7 +8,9 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A lone edge that did as `grow` advised stopped answering reads](advice-of-grow.md)
 - [An edge that was away waited for a dead one](waiting-for-an-away-edge.md)
 - [A keeper on a backup from a pact never merged with its mates](backup-from-a-lost-pact.md)
+- [Backup of a short ledger drops its counts](backup-of-a-short-ledger-drops-its-counts.md)
 - [`backup` refused its own unfinished folder, and any cluster whose seats were moving](backup-refused.md)
+- [Backup under load holds half a write](backup-under-load-holds-half-a-write.md)
 - [A later line of a bulk write lost to an earlier one](bulk-write-lost-its-order.md)
 - [A cap once seemed to take 32 s to spread among 1,000 edges](cap-lag-of-32-s.md)
 - [A carrier showed a batch that its keepers would never count](carried-batch-behind-a-gap.md)
@@ -25,6 +27,8 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A file that passed the check of its joins could still use up an edge's memory](computed-text.md)
 - [Connections trusted servers that `psql` refuses, and showed a password](connections-were-laxer-than-psql.md)
 - [A phone that crossed a partition listed the wrong ads, and was told that it was current](crossing-a-partition.md)
+- [In C#, dispose leaves the folder locked](csharp-dispose-leaves-the-folder-locked.md)
+- [In C#, a listener that fails silences the others](csharp-listener-that-fails-silences-the-others.md)
 - [A sync said "current" of a view that it had never fetched](current-without-a-new-subscription.md)
 - [After half a million abandoned stamps, a phone could not sync at another edge](cursor-outgrew-a-sync.md)
 - [A cut-off edge refused reads for seconds after its disk had room again](cut-off-after-a-full-disk.md)
@@ -49,7 +53,9 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A command's exit status followed its output, and not its effect](exit-status-followed-the-output.md)
 - [A balance of zero, and an empty table, did not survive an export and an import](export-and-import-differ.md)
 - [The export did not notice a lost commit, and did not always wait for a standby](export-missed-a-lost-commit.md)
+- [Export misses a phone's write after a seal](export-misses-a-phones-write-after-a-seal.md)
 - [`export --once` succeeded before all was exported](export-once-ended-early.md)
+- [Export stopped by a day without a partition](export-stopped-by-a-day-without-a-partition.md)
 - [`export --to` took a connection string for a folder](export-took-an-address-for-a-folder.md)
 - [A failed `replace` later shut out a healthy edge](failed-replace-evicted-an-edge.md)
 - [The simulator failed sound histories](false-alarms-of-the-simulator.md)
@@ -76,6 +82,8 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`cluster init` overwrote the keys of a folder that had no `cluster.toml`](init-overwrote-keys.md)
 - [An insert at an edge that was catching up was called safe, and never showed](insert-without-a-past.md)
 - [An interrupted import did not say where to go on from](interrupted-import.md)
+- [Interrupted seal leaves no ledger to count in](interrupted-seal-leaves-no-ledger-to-count-in.md)
+- [An issuer's second role strands saved writes](issuers-second-role-strands-saved-writes.md)
 - [A large join stopped every edge, or used up its memory](join-that-grows.md)
 - [A keeper with an empty book hid the writes around it](keeper-with-an-empty-book.md)
 - [Keepers that had counted different bodies under one stamp differed for good](keepers-with-different-bodies.md)
@@ -95,11 +103,14 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A listener on a huge product would have used up the game's memory](listener-on-a-huge-product.md)
 - [On a busy machine the load tool let no phone leave between two stops](load-skips-every-step.md)
 - [A lone edge did not get over a start on a full disk](lone-edge-on-a-full-disk.md)
+- [Lone edge on a new port cannot be backed up](lone-edge-on-a-new-port-cannot-be-backed-up.md)
 - [Adds that passed a lost total during the search for it were called safe](lost-totals-that-still-hide-adds.md)
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
 - [A lost disk took only part of a write with edits and adds](mixed-write-in-part.md)
 - [A new edge took writes that the cluster forbade](new-edge-had-no-rules.md)
+- [New edge lacks a good seal key](new-edge-lacks-a-good-seal-key.md)
 - [Capped ads came back while a phone took a new SQL file](new-limits-met-old-counts.md)
+- [New token without a role keeps the old role](new-token-without-a-role-keeps-the-old-role.md)
 - [A view with large values could not be paged](next-too-large.md)
 - [An offline phone was refused a write that it could have made online](offline-write-refused.md)
 - [An old page, or a redo log without its end, was served as whole](old-parts-served-as-whole.md)
@@ -107,6 +118,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [One bad sector could take both copies of a phone's record](one-sector-took-both-records.md)
 - [Damage to a page's header hid rows from a running replica](page-header-hides-rows.md)
 - [A phone with a right clock went back days](phone-goes-back-days.md)
+- [A phone's pages give a key twice](phones-pages-give-a-key-twice.md)
 - [A `PN_COUNTER` stopped counting in silence](pn-counter-stops.md)
 - [A power cut in a large write was called damage](power-cut-called-damage.md)
 - [After a power cut, edges waited for one that had died long before](power-cut-with-witnesses-in-memory.md)
@@ -123,8 +135,10 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [What a restore had undone came back](restore-fenced-nothing-off.md)
 - [A cluster that was restored with an older folder never became ready](restore-with-old-keys.md)
 - [Restored folders lacked parts of the backup](restored-folders-lacked-parts-of-the-backup.md)
+- [Resumed backup holds half a write](resumed-backup-holds-half-a-write.md)
 - [`retire` dropped adds that were waiting for a ledger that did not exist yet](retire-after-an-interrupted-seal.md)
 - [Two retirements after an interrupted `grow` left one keeper](retire-left-a-lone-keeper.md)
+- [Retried stamp hides safe adds at a refounded edge](retried-stamp-hides-safe-adds-at-a-refounded-edge.md)
 - [A return never ended on a link that drops](return-never-ends-on-a-link-that-drops.md)
 - [One `revoke` on a fast clock undid all revocations, and later ones too](revoke-with-a-fast-clock.md)
 - [A revoked token finished a slow request](revoked-token-finished-its-request.md)
@@ -137,6 +151,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Salvage dropped intact writes, and could forget a subscription](salvage-dropped-what-was-intact.md)
 - [After a seal, an add was called safe and did not count](seal-hid-a-safe-add.md)
 - [A dropped seal key came back](seal-key-went-back.md)
+- [Seal of a large ledger stops every command](seal-of-a-large-ledger-stops-every-command.md)
 - [The length of a sealed edit showed the length of its values](sealed-edit-length.md)
 - [A second `replace` handed out the lost machine's keys again](second-replace.md)
 - [Refusals told a writer which keys were in a set](set-refusals.md)
@@ -154,10 +169,12 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A list was called current though its counts were over five seconds old](stale-lists-called-current.md)
 - [A wiped edge believed a mate's stale note, and listed a safely deleted row](stale-note-of-an-absence.md)
 - [A game that was rolled back could leave its record's second copy stale](stale-spare-after-a-rollback.md)
+- [Stalled edge closes today on a lapsed vote](stalled-edge-closes-today-on-a-lapsed-vote.md)
 - [Strangers' headers, and four phones' stalled uploads, took everybody's room](stalled-senders-took-the-room.md)
 - [The length of a stamp told a writer the total](stamp-length.md)
 - [A write could be prepared, and then not committed](stamp-too-long-to-commit.md)
 - [Edges that were starved of CPU gave stale answers](starved-edges.md)
+- [Status with an old profile calls live edges dead](status-with-an-old-profile-calls-live-edges-dead.md)
 - [A stolen edge could end a seat for good](stolen-edge-ended-a-seat.md)
 - [A stolen edge could plant a token key, and lock the operator out](stolen-edge-planted-a-key.md)
 - [A stolen administrator's token could outlast every rotation](stolen-token-changed-keys.md)
@@ -174,12 +191,16 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A read token died at its edge's 17th power cut](token-after-17-power-cuts.md)
 - [A read token died when its edge lost power](token-after-a-power-cut.md)
 - [OpenSSL could not read `token.key`](token-key-format.md)
+- [Token of a retried add is never honoured](token-of-a-retried-add-is-never-honoured.md)
 - [A write's read token covered only 64 of its keys](token-of-a-wide-write.md)
+- [Token of many authors dies with its edge](token-of-many-authors-dies-with-its-edge.md)
 - [`token --save` overwrote any file](token-overwrote-a-file.md)
+- [Token passes for another key's greatest maximum](token-passes-for-another-keys-greatest-maximum.md)
 - [Abandoned stamps made every read token longer, until none was accepted](tokens-after-abandoned-stamps.md)
 - [A total that had outlived its batches hid adds that were called safe](total-without-its-batches.md)
 - [A total without its shares hid a side's own adds](total-without-its-shares.md)
 - [What two keepers had folded hid later adds](totals-of-a-pair-hid-adds.md)
+- [Undone file returns with its edge](undone-file-returns-with-its-edge.md)
 - [A restore that was never used stopped the live cluster](unused-restore.md)
 - [An update behind a destroyed one never counted](update-behind-a-destroyed-one.md)
 - [An updated game showed an empty view until its next sync](updated-game-offline.md)
