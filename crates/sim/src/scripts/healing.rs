@@ -229,7 +229,7 @@ fn a_wiped_elector_has_no_vote_on_a_repair() -> Result<()> {
     Ok(())
 }
 
-fn assert_has_repaired(world: &World, dead: EdgeId, known_wait: RepairWait) {
+fn assert_has_repaired(world: &mut World, dead: EdgeId, known_wait: RepairWait) {
     let waits = world.status(A).repairs_await;
     assert!(!waits.contains(&known_wait), "the repair waits for an operator");
     assert_eq!(world.layout.ledgers_of(dead).count(), 0, "{waits:?}");
@@ -244,7 +244,7 @@ fn known_issue_an_elector_that_restarts_while_another_is_dead_stops_repairs() {
     world.inject(Fault::PowerLoss, B, 0, 1000).unwrap();
     world.run_for(30_000).unwrap();
     assert!(!world.status(B).catching_up, "{ASTRAY}");
-    assert_has_repaired(&world, C, RepairWait::Electors(vec![A, B, C]));
+    assert_has_repaired(&mut world, C, RepairWait::Electors(vec![A, B, C]));
 }
 
 #[test]
@@ -253,7 +253,7 @@ fn known_issue_two_silent_electors_stop_repairs() {
     let mut world = healing(9).unwrap();
     kill_for_long(&mut world, [B, C, D]).unwrap();
     world.run_for(30_000).unwrap();
-    assert_has_repaired(&world, D, RepairWait::Electors(vec![A, B, C]));
+    assert_has_repaired(&mut world, D, RepairWait::Electors(vec![A, B, C]));
 }
 
 #[test]
@@ -263,7 +263,7 @@ fn known_issue_a_keeper_that_loses_its_witness_as_its_mate_dies_stops_repairs() 
     kill_for_long(&mut world, [D]).unwrap();
     world.inject(Fault::PowerLoss, E, 0, 1000).unwrap();
     world.run_for(30_000).unwrap();
-    assert_has_repaired(&world, D, RepairWait::SecondKeeper(SECOND));
+    assert_has_repaired(&mut world, D, RepairWait::SecondKeeper(SECOND));
 }
 
 #[test]
