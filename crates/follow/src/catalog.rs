@@ -5,6 +5,8 @@ use anyhow::{Context, Result, ensure};
 use postgres::{Client, Row, Statement};
 use postgres_protocol::escape::escape_identifier;
 
+use crate::Interruption;
+
 /// A published table. A session lasts only while this stays the same.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Source {
@@ -14,6 +16,8 @@ pub struct Source {
     pub columns: Vec<SourceColumn>,
     /// The columns of its replica identity index, or else of its primary key.
     pub key: Vec<String>,
+    /// Whether the stream has the old key of a row whose key changes. A partition logs its own identity.
+    pub streams_old_keys: bool,
     /// The publication's `WHERE`.
     pub filter: Option<String>,
     is_partitioned: bool,
@@ -81,6 +85,7 @@ fn published(row: &Row) -> Published {
             .map(|((name, type_name), output)| SourceColumn { name, type_name, output })
             .collect(),
         key: row.get("key"),
+        streams_old_keys: row.get("streams_old_keys"),
         filter: row.get("rowfilter"),
         is_partitioned: row.get("is_partitioned"),
         membership: row.get("membership"),
@@ -91,9 +96,13 @@ fn published(row: &Row) -> Published {
 /// Fails unless the server can tell of every change to the publication's tables.
 pub fn check_server(database: &mut Client, publication: &str) -> Result<()> {
     let query = "SELECT current_setting('server_version_num')::int >= 150000 AS is_recent,
-        current_setting('wal_level') = 'logical' AS is_logical";
+        current_setting('wal_level') = 'logical' AS is_logical, pg_is_in_recovery() AS is_standby";
     let server = database.query_one(query, &[])?;
     ensure!(server.get::<_, bool>("is_recent"), "following needs PostgreSQL 15 or later");
+    ensure!(
+        !server.get::<_, bool>("is_standby"),
+        Interruption("the server is a standby, and not the primary")
+    );
     ensure!(
         server.get::<_, bool>("is_logical"),
         "PostgreSQL needs wal_level = logical; set that, and restart it"

@@ -1,15 +1,14 @@
 -- The tables of the publication $1. A catalog row's xmin changes whenever the row does.
+WITH key_columns AS NOT MATERIALIZED (
+    SELECT c.oid AS relid, a.attnum, a.attname::text AS name
+    FROM pg_class c
+    JOIN pg_index i ON i.indrelid = c.oid
+    JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum = ANY ((i.indkey::int2[])[:i.indnkeyatts - 1])
+    WHERE CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
+)
 SELECT c.oid, t.schemaname::text, t.tablename::text, t.rowfilter, c.relkind = 'p' AS is_partitioned,
     columns.names, columns.types, columns.outputs, tree.has_unlogged_part,
-    ARRAY(
-        SELECT a.attname::text
-        FROM pg_index i
-        JOIN pg_attribute a
-            ON a.attrelid = c.oid AND a.attnum = ANY ((i.indkey::int2[])[:i.indnkeyatts - 1])
-        WHERE i.indrelid = c.oid
-            AND CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
-        ORDER BY a.attnum
-    ) AS key,
+    key.names AS key, tree.streams_old_keys,
     concat_ws(
         ' ', p.xmin, tree.oids,
         ARRAY(SELECT r.oid FROM pg_publication_rel r WHERE r.prpubid = p.oid ORDER BY 1),
@@ -21,6 +20,26 @@ SELECT c.oid, t.schemaname::text, t.tablename::text, t.rowfilter, c.relkind = 'p
             SELECT e.xmin::text FROM pg_enum e
             WHERE e.enumtypid = ANY (columns.type_oids) OR columns.has_nested_types
             ORDER BY e.oid
+        ),
+        -- The attributes of each composite type that a column holds, at any depth.
+        ARRAY(
+            WITH RECURSIVE used (type) AS (
+                SELECT unnest(columns.type_oids) WHERE columns.has_nested_types
+                UNION
+                SELECT unnest((
+                    SELECT ARRAY[y.typelem, y.typbasetype]
+                        || ARRAY(SELECT a.atttypid FROM pg_attribute a WHERE a.attrelid = y.typrelid)
+                        || ARRAY(SELECT r.rngsubtype FROM pg_range r WHERE y.oid IN (r.rngtypid, r.rngmultitypid))
+                    FROM pg_type y WHERE y.oid = used.type
+                ))
+                FROM used
+            )
+            SELECT a.xmin::text
+            FROM pg_attribute a
+            WHERE a.attrelid = ANY (ARRAY(
+                SELECT (SELECT y.typrelid FROM pg_type y WHERE y.oid = used.type) FROM used
+            ))
+            ORDER BY a.attrelid, a.attnum
         )
     ) AS revision
 FROM pg_publication p
@@ -28,9 +47,17 @@ JOIN pg_publication_tables t USING (pubname)
 JOIN pg_namespace n ON n.nspname = t.schemaname
 JOIN pg_class c ON c.relnamespace = n.oid AND c.relname = t.tablename,
 LATERAL (
+    SELECT coalesce(array_agg(k.name ORDER BY k.attnum), '{}') AS names
+    FROM key_columns k WHERE k.relid = c.oid
+) key,
+LATERAL (
     SELECT array_agg(part.oid ORDER BY part.oid) AS oids,
         array_agg(part.xmin::text ORDER BY part.oid) AS versions,
-        coalesce(bool_or(part.relpersistence <> 'p' OR part.relkind = 'f'), false) AS has_unlogged_part
+        coalesce(bool_or(part.relpersistence <> 'p' OR part.relkind = 'f'), false) AS has_unlogged_part,
+        coalesce(bool_and(
+            part.relkind = 'p' OR part.relreplident = 'f'
+            OR key.names <@ ARRAY(SELECT k.name FROM key_columns k WHERE k.relid = part.oid)
+        ), true) AS streams_old_keys
     FROM pg_class part
     WHERE part.oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree(c.oid)))
 ) tree,

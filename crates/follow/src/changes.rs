@@ -82,8 +82,8 @@ impl Changed {
 /// Gathers changed keys from the stream.
 #[derive(Default)]
 pub struct Changes {
-    /// For each followed table, the names of its key's columns.
-    key_names: HashMap<u32, Vec<String>>,
+    /// For each followed table, the names of its key's columns, if the stream has every changed key.
+    key_names: HashMap<u32, Option<Vec<String>>>,
     /// Their places in the stream's tuples, if the tuples have them all.
     key_places: HashMap<u32, Option<Vec<usize>>>,
     snapshot: Option<Snapshot>,
@@ -99,7 +99,12 @@ pub struct Changes {
 
 impl Changes {
     pub fn new<'a>(tables: impl Iterator<Item = &'a Table>) -> Self {
-        let names = |table: &Table| table.key().iter().map(|it| it.name.clone()).collect();
+        let names = |table: &Table| {
+            table
+                .source
+                .streams_old_keys
+                .then(|| table.key().iter().map(|it| it.name.clone()).collect())
+        };
         Self { key_names: tables.map(|it| (it.source.oid, names(it))).collect(), ..Self::default() }
     }
 
@@ -144,7 +149,8 @@ impl Changes {
             Message::Relation { table, columns } => {
                 if let Some(names) = self.key_names.get(&table) {
                     let place = |name: &String| columns.iter().position(|it| it == name);
-                    self.key_places.insert(table, names.iter().map(place).collect());
+                    let places = names.as_ref().and_then(|it| it.iter().map(place).collect());
+                    self.key_places.insert(table, places);
                 }
             }
             Message::Row { table, tuples } => {
@@ -190,7 +196,7 @@ mod tests {
 
     #[test]
     fn a_commit_from_before_the_stream_has_every_table_compared_once_it_shows() {
-        let mut changes = Changes { key_names: [(7, Vec::new())].into(), ..Changes::default() };
+        let mut changes = Changes { key_names: [(7, None)].into(), ..Changes::default() };
         changes.await_unstreamed([3].into());
         for (in_progress, is_compared) in [(vec![3], false), (vec![], true), (vec![], false)] {
             changes.advance_to(Snapshot {

@@ -76,8 +76,12 @@ impl Lease {
         self.run(statement, &[&write.number, &write.read_token, &write.stamp])
     }
 
-    pub fn forget_writes(&mut self) -> Result<()> {
-        self.run("DELETE FROM driftwood.follower_writes WHERE follower = $1", &[])
+    /// If another follower has been current since `time`, the cluster has the logged writes, and they count.
+    pub fn forget_writes_unless_followed_since(&mut self, time: Instant) -> Result<()> {
+        let statement = "DELETE FROM driftwood.follower_writes WHERE follower = $1 AND NOT EXISTS (
+            SELECT FROM driftwood.followers
+            WHERE name = $1 AND current_as_of > now() - make_interval(secs => $2))";
+        self.run(statement, &[&time.elapsed().as_secs_f64()])
     }
 
     /// Puts a new marker in the stream, after every transaction that has committed, and gives it.

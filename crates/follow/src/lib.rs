@@ -14,19 +14,24 @@ mod feedback;
 mod lease;
 mod mirror;
 pub mod pgoutput;
+mod rota;
 mod session;
 mod stream;
 mod table;
 mod writer;
 
-use std::{convert::Infallible, thread, time::Duration};
+use std::{
+    convert::Infallible,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use driftwood_client::Client;
 use driftwood_postgres::{Database, ReplicationError};
 use serde::Serialize;
 
-use crate::{lease::Lease, session::Session, writer::Writer};
+use crate::{lease::Lease, rota::Rota, session::Session, table::Misfit, writer::Writer};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -87,10 +92,11 @@ pub struct Progress {
 struct Interruption(&'static str);
 
 impl Follower {
-    /// Follows until something needs an operator. `cluster` gives a new client for each session.
+    /// Follows until something needs an operator. For each session, `cluster` gives new clients that each
+    /// start at another edge.
     pub fn run(
         mut self,
-        cluster: impl Fn() -> Result<Client>,
+        cluster: impl Fn() -> Result<Vec<Client>>,
         mut tell: impl FnMut(&Event),
     ) -> Result<Infallible> {
         let mut last = None;
@@ -99,30 +105,44 @@ impl Follower {
                 tell(last.insert(event));
             }
         };
+        // A spare tells of a bad profile at once, and not only when it is needed.
+        cluster()?;
+        let (started_at, mut rota) = (Instant::now(), Rota::default());
         loop {
             let mut has_followed = false;
-            let Err(error) = self.run_session(cluster()?, &mut |event| {
+            let client = || Ok(rota.choose(cluster()?));
+            let Err(error) = self.run_session(client, started_at, &mut |event| {
                 has_followed |= matches!(event, Event::Following(_));
                 tell(event);
             });
-            // A session's view of either schema may be out of date, so only a new one gives up.
-            if !has_followed && !is_transient(&error) {
+            // A session's view of either schema may be out of date, so only a new one gives up. And an
+            // edge that is cut off may lack the SQL file that fits.
+            let may_fit_elsewhere = error.is::<Misfit>() && rota.has_untried();
+            if !has_followed && !may_fit_elsewhere && !is_transient(&error) {
                 return Err(error);
             }
             tell(Event::Retrying { cause: format!("{error:#}") });
-            if !has_followed {
+            if has_followed {
+                rota = Rota::default();
+            } else if !may_fit_elsewhere {
                 thread::sleep(RETRY_PAUSE);
             }
         }
     }
 
-    fn run_session(&mut self, client: Client, tell: &mut dyn FnMut(Event)) -> Result<Infallible> {
+    fn run_session(
+        &mut self,
+        client: impl FnOnce() -> Result<Client>,
+        started_at: Instant,
+        tell: &mut dyn FnMut(Event),
+    ) -> Result<Infallible> {
         let mut lease = Lease::take(self, || tell(Event::StandingBy))?;
         if self.reset {
-            lease.forget_writes()?;
+            lease.forget_writes_unless_followed_since(started_at)?;
             self.reset = false;
         }
-        Session::open(self, Writer::resume(client, lease)?)?.run(tell)
+        // Only now, since the token may have been renewed while this follower stood by.
+        Session::open(self, Writer::resume(client()?, lease)?)?.run(tell)
     }
 }
 

@@ -24,11 +24,16 @@ pub struct Table {
     pub columns: Vec<ColumnSchema>,
 }
 
+/// The context of each error of [`Table::fit`].
+#[derive(Debug, thiserror::Error)]
+#[error("table {0} does not fit")]
+pub struct Misfit(String);
+
 impl Table {
     /// Fails, naming the table and the column, unless the cluster can hold the source's rows.
     pub fn fit(source: Source, schema: &Schema) -> Result<Self> {
         let columns = target(&source, schema).and_then(|it| fit_columns(&source, it));
-        let misfit = || format!("table {}.{} does not fit", source.schema, source.name);
+        let misfit = || Misfit(format!("{}.{}", source.schema, source.name));
         Ok(Self { columns: columns.with_context(misfit)?, source })
     }
 

@@ -118,7 +118,8 @@ fn is_transient_io(error: &io::Error) -> bool {
 }
 
 /// The same for an SQLSTATE. It tells of a lost connection, a transaction that idled too long or was
-/// rolled back, a lack of resources, or an operator's intervention.
+/// rolled back, a standby that is yet to be promoted, a lack of resources, a lock that was not granted in
+/// time, or an operator's intervention.
 fn is_transient_state(state: &str) -> bool {
-    ["08", "25P03", "40", "53", "57"].iter().any(|class| state.starts_with(class))
+    ["08", "25006", "25P03", "40", "53", "55P03", "57"].iter().any(|class| state.starts_with(class))
 }

@@ -25,6 +25,7 @@ use driftwood_client::{
 };
 use driftwood_flow::App;
 use driftwood_protocol::export::{Destination, ExportError};
+use rand::seq::SliceRandom;
 use serde_json::json;
 
 use self::{
@@ -145,7 +146,10 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
 /// Asks any edge, but for those of a release that has no export, as some are during an upgrade.
 fn first_source(connection: &Connection) -> Result<ExportSource> {
     let profile = connection.access.administrator()?;
-    for seat in profile.seats() {
+    // In another order each time, since a client gives up after a few silent edges.
+    let mut seats = Vec::from_iter(profile.seats());
+    seats.shuffle(&mut rand::rng());
+    for seat in seats {
         match Client::starting_at(&profile, seat)?
             .with_patience(connection.patience)
             .export_source()

@@ -6,7 +6,7 @@ use anyhow::Result;
 use driftwood_client::api::value_to_json;
 use driftwood_flow::{Key, Relation, Value};
 use driftwood_protocol::export::WriterKey;
-use postgres::{Client, IsolationLevel, error::SqlState, types::ToSql};
+use postgres::{Client, IsolationLevel, types::ToSql};
 use serde_json::Value as Json;
 
 use super::{
@@ -23,6 +23,13 @@ const BEGINNING: &str = "
         WHERE current_setting('synchronous_commit') <> 'remote_apply';
     SET LOCAL idle_in_transaction_session_timeout = '60s';
     SELECT pg_advisory_xact_lock(7237963439898390383);";
+
+/// A follower makes the schema `driftwood`, which then comes first for a role of that name. An export
+/// that began before that stays where it is.
+const KEEP_SCHEMA: &str = "
+    SELECT set_config('search_path', format('%s, %s', relnamespace::regnamespace, current_setting('search_path')), true)
+    FROM pg_class WHERE oid = to_regclass('driftwood_export')
+        AND current_schema() = 'driftwood' AND to_regclass('followers') IS NOT NULL";
 
 const OWN_TABLES: &str = "
     CREATE TABLE IF NOT EXISTS driftwood_export (
@@ -51,7 +58,7 @@ impl Database for Postgresql {
         // At a stricter level, reads would be from before the lock was granted.
         let begin = client.build_transaction().isolation_level(IsolationLevel::ReadCommitted);
         let mut transaction = begin.start()?;
-        transaction.batch_execute(BEGINNING)?;
+        transaction.batch_execute(&[BEGINNING, KEEP_SCHEMA].concat())?;
         if is_new {
             transaction.batch_execute(OWN_TABLES)?;
             transaction.batch_execute(history::CREATE_TABLE)?;
@@ -63,10 +70,7 @@ impl Database for Postgresql {
     }
 
     fn is_transient(&self, error: &anyhow::Error) -> bool {
-        error.downcast_ref().is_some_and(|error: &postgres::Error| {
-            driftwood_postgres::is_transient(error)
-                || error.code() == Some(&SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT)
-        })
+        error.downcast_ref().is_some_and(driftwood_postgres::is_transient)
     }
 }
 

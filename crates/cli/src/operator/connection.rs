@@ -69,11 +69,21 @@ impl Access {
 
 impl Connection {
     pub fn client(&self) -> Result<Client> {
+        // Always the same edge, so that each command sees what the one before it wrote.
+        self.client_from(&self.access.profile()?, 0)
+    }
+
+    /// That client, and then one that starts at each other edge which may be asked.
+    pub fn clients(&self) -> Result<Vec<Client>> {
         let profile = self.access.profile()?;
+        let others = profile.seats().skip(1).filter(|_| self.at.is_none());
+        [0].into_iter().chain(others).map(|seat| self.client_from(&profile, seat)).collect()
+    }
+
+    fn client_from(&self, profile: &Profile, first: usize) -> Result<Client> {
         let client = match self.at {
-            Some(seat) => Client::only_at(&profile, seat)?,
-            // Always the same edge, so that each command sees what the one before it wrote.
-            None => Client::starting_at(&profile, 0)?,
+            Some(seat) => Client::only_at(profile, seat)?,
+            None => Client::starting_at(profile, first)?,
         };
         let client = client.with_patience(self.patience).insisting_on_safe();
         Ok(self.read_token.iter().cloned().fold(client, Client::with_read_token))

@@ -52,7 +52,7 @@ pub fn run(options: Options) -> Result<()> {
         // A full disk under the log is no reason to stop following.
         _ = Answer::new(describe(event), json!(event)).print(connection.access.json);
     };
-    let Err(error) = follower.run(|| connection.client(), tell);
+    let Err(error) = follower.run(|| connection.clients(), tell);
     Err(error)
 }
 

@@ -27,7 +27,7 @@ const BACKOFF_MAX: Duration = Duration::from_secs(30);
 
 /// `rank` is the number of senders that are ahead of this edge.
 pub(super) async fn deliver(hook: &Hook, rank: usize) -> Result<Infallible, QueueError> {
-    let receiver = Receiver::new(hook.webhook.clone());
+    let mut receiver = Receiver::new(hook.webhook.clone());
     let (mut idle_at, mut told_at, mut backoff) = (Instant::now(), Instant::now(), Duration::ZERO);
     let (mut told, mut has_failed) = (0, false);
     loop {
@@ -54,6 +54,8 @@ pub(super) async fn deliver(hook: &Hook, rank: usize) -> Result<Infallible, Queu
             backoff = Duration::ZERO;
         } else {
             has_failed = true;
+            // A new one reads the system's CAs again, which an operator may have mended.
+            receiver = Receiver::new(hook.webhook.clone());
             backoff = (backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
             sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
         }
