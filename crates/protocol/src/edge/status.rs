@@ -82,7 +82,7 @@ pub struct LedgerStatus {
     /// By how much totals that are known to have outlived their writes still stand above the counts, at
     /// the ledger or at a node above it, summed over the keys.
     pub lost: u64,
-    /// The mate without which a pact folds now. What it folds has only two disks.
+    /// The mate without which a pact folds now.
     pub left_out: Option<EdgeId>,
     /// It counts nothing more. Its writers and batches are those in doubt.
     pub sealed: bool,

@@ -1,7 +1,7 @@
 //! Totals that have outlived their batches, and the updates that they hide.
 //!
-//! If all three disks of a batch are lost after its total was [published](crate::edge::ledger::visibility::barrier), or both of a
-//! pact, that total stands above what is counted: in the ledger's leaf of the tree, or only in a node
+//! If all three disks of a batch are lost after its total was [published](crate::edge::ledger::visibility::barrier),
+//! that total stands above what is counted: in the ledger's leaf of the tree, or only in a node
 //! above it. Totals merge by max, so the next updates of that cell do not raise it. They cannot be added
 //! on top, since any of them may be one of the lost ones, sent again.
 //!
