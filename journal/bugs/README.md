@@ -26,6 +26,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`replace` did not say whom it waited for, and `cluster up` gave up on an edge that was catching up](commands-that-waited-in-silence.md)
 - [A file that passed the check of its joins could still use up an edge's memory](computed-text.md)
 - [Connections trusted servers that `psql` refuses, and showed a password](connections-were-laxer-than-psql.md)
+- [Connectors ended, or looped, at ordinary faults](connectors-ended-at-ordinary-faults.md)
 - [A phone that crossed a partition listed the wrong ads, and was told that it was current](crossing-a-partition.md)
 - [In C#, dispose leaves the folder locked](csharp-dispose-leaves-the-folder-locked.md)
 - [In C#, a listener that fails silences the others](csharp-listener-that-fails-silences-the-others.md)
@@ -66,6 +67,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Open: a keeper that is catching up is sent a page of batches that it has](first-page-sent-again.md)
 - [A follower stopped every commit of the primary](follower-became-the-synchronous-standby.md)
 - [A follower missed commits at its start](follower-missed-commits-at-its-start.md)
+- [A follower kept an old key, and an old composite value](follower-trusted-the-root-table.md)
 - [A phone panicked after a day had closed](forgotten-view-panics-after-a-day-closes.md)
 - [A forked child wrote to its parent's folder, or unlocked it by exiting](forked-child-shares-the-folder.md)
 - [Two bodies under one stamp left a total that hid later counts](forked-stamp.md)

@@ -11,3 +11,5 @@
 **Tests.** The case `capped-ads-return-while-a-phone-takes-a-new-file`; `a_raised_second_cap_waits_for_counts_from_an_edge_that_has_it`.
 
 **Cost.** None. The cursor stands, so no row is fetched again.
+
+**Wrong guess,** found by an independent check of the fix. That every download ends as whole. At an edge that is behind none does, so a lowered cap was never taken up (`phone-keeps-an-old-cap-across-a-split`).

@@ -20,3 +20,5 @@ The lead has a new record. One that an earlier release has stored is dropped, si
 
 **What is left.** Take a clock that is three days fast at a sync on day 0, and a game that is next opened when the clock gives day 4. It may be day 1, or it may be day 4 with the clock put right.
 The game has read the same times in both, so it keeps the correction until it syncs.
+
+**Wrong guess,** found by an independent check of the fix. That a fall of over an hour means a clock put right (`fast-clock-loses-its-correction-after-a-small-step`). It now takes half a day.

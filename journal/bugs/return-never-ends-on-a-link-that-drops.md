@@ -26,3 +26,5 @@
 **What is left.** A load balancer that picks another edge for each connection still causes the first loop, if all the bounds do not fit between two drops. To end that takes a digest of bounds for each range of steps, which every edge can compare.
 
 **Not taken.** Letting a round end whatever its digests, if all its pieces came in one sync. An earlier piece may be from an edge that was stale, or that did not show the device's own batch.
+
+**Wrong guess,** found by an independent check of the fix. That every answered question is progress. Across a split a sync asked the same ones for ever (`sync-never-returns-across-a-split-on-a-link-that-drops`). They now count only until a session has ended.

@@ -12,6 +12,7 @@ pub const COMMITS: [&str; 2] = ["2c0f1acd", "b61d631c"];
 /// The fault cases that run one.
 pub const CASES: &[&str] = &[
     "backup-after-an-upgrade-is-called-damaged",
+    "old-folders-download-still-takes-the-room-of-writes",
     "old-game-is-current-with-other-rows-on-a-closed-day",
     "page-from-before-the-upgrade-turns-the-check-off",
     "rollback-drops-webhook-events",

@@ -37,7 +37,7 @@ const SUSPENSIONS_MAX: u32 = 3;
 /// edge more, so that an expired token does not cost a round of the whole cluster.
 const REFUSALS_BELIEVED: usize = 2;
 
-/// Once a sync has had to give up so many interrupted sessions, answers to questions no longer prolong it.
+/// Once a sync has had to give up so many interrupted sessions, or has ended one, answers to questions no longer prolong it.
 const SESSIONS_GIVEN_UP_MAX: u32 = 3;
 
 /// How a sync ended, if any edge served it.
@@ -398,6 +398,10 @@ impl<'a> Run<'a> {
         };
         let had_small_pieces = network.is_dropping.load(Relaxed);
         let outcome = self.converse(&connection, &mut session, Commit::Now(Term::Lasting));
+        if outcome.is_ok() {
+            // A later session would only be told the same again.
+            self.sessions_given_up = SESSIONS_GIVEN_UP_MAX;
+        }
         // A session that was planned in large requests might never get one through.
         if std::mem::take(&mut self.may_ask_again) && had_small_pieces {
             self.interrupted = Some(Interrupted { session, edge: edge.into(), turn: *turn });

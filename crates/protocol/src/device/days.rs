@@ -14,7 +14,7 @@ const DAY_S: i64 = 24 * 60 * 60;
 /// Around midnight, even a right clock may be a day past the agreed date.
 const LEAD_DAYS_MIN: i64 = 2;
 /// A clock that falls by less has been adjusted, and is as many days ahead as it was.
-const ADJUSTMENT_S_MAX: i64 = 60 * 60;
+const ADJUSTMENT_S_MAX: i64 = DAY_S / 2;
 /// No time zone is further from UTC.
 const OFFSET_MINUTES_MAX: u32 = 18 * 60;
 

@@ -207,7 +207,7 @@ impl Device {
 
     /// Forgets all that was downloaded of `relation`. Commit, and open the device again.
     pub fn unsubscribe(mut self, disk: &mut dyn Storage, relation: RelationId) {
-        self.subscriptions.unsubscribe(disk, relation);
+        self.subscriptions.unsubscribe(disk, relation, &self.identity.role);
         note_subscription(disk, relation, false);
         self.record.save(disk);
     }

@@ -163,11 +163,20 @@ impl Subscriptions {
     }
 
     /// Removes `relation` from `disk`. A holder cannot forget, so open the rest again.
-    pub fn unsubscribe(mut self, disk: &mut dyn Storage, relation: RelationId) {
+    ///
+    /// It keeps the lengths in the sets that `role`, or a later role of a device, may write.
+    pub fn unsubscribe(mut self, disk: &mut dyn Storage, relation: RelationId, role: &str) {
         if let Some(subscription) = self.each.remove(&relation) {
-            let levels = subscription.levels(disk, &self.holder);
+            let mut levels = subscription.levels(disk, &self.holder);
             subscription.erase(disk);
-            set_lengths::keep(disk, [self.holder.app(), self.followed()], &levels);
+            let apps: [&App; 2] = [self.holder.app(), self.followed()];
+            let of_devices = apps.iter().flat_map(|app| app.device_grants());
+            let of_devices = Vec::from_iter(of_devices.map(|grant| grant.relation));
+            levels.retain(|(set, _), _| {
+                of_devices.contains(set)
+                    || apps.iter().any(|app| app.may_write(role, *set).is_some())
+            });
+            set_lengths::keep(disk, apps, &levels);
         }
     }
 
@@ -330,9 +339,7 @@ impl Subscriptions {
     ) -> Result<Option<Progress>, DownloadError> {
         let subscription = self.each.get_mut(&relation).ok_or(DownloadError::Stale)?;
         let progress = subscription.receive_answer(disk, &mut self.holder, answer)?;
-        if progress == Some(Progress::Done) {
-            self.end_download(disk, relation);
-        }
+        self.note_progress(disk, relation, progress.unwrap_or(Progress::More));
         Ok(progress)
     }
 
@@ -348,16 +355,18 @@ impl Subscriptions {
         let current = subscription.filter(|it| Request { spare_bytes, ..it.request() } == *request);
         let subscription = current.ok_or(DownloadError::Stale)?;
         let progress = subscription.receive(disk, &mut self.holder, request, &bytes)?;
-        if progress == Progress::Done {
-            self.end_download(disk, request.relation);
-        }
+        self.note_progress(disk, request.relation, progress);
         Ok(progress)
     }
 
-    fn end_download(&mut self, disk: &mut dyn Storage, relation: RelationId) {
-        if let Some(subscription) = self.each.get_mut(&relation).filter(|_| !self.edge_lacks_file) {
+    fn note_progress(&mut self, disk: &mut dyn Storage, relation: RelationId, progress: Progress) {
+        // An edge that is behind has sent its counts too.
+        let has_counts = progress != Progress::More && !self.edge_lacks_file;
+        if let Some(subscription) = self.each.get_mut(&relation).filter(|_| has_counts) {
             subscription.take_up_limits(disk, &mut self.holder);
         }
-        self.keep_levels_in_use(disk);
+        if progress == Progress::Done {
+            self.keep_levels_in_use(disk);
+        }
     }
 }
