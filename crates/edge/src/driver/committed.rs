@@ -37,10 +37,12 @@ impl Committed<'_> {
 
     /// Whether the rows may be older than some that it has shown before, or are known to be old.
     pub fn is_stale(&self) -> bool {
-        self.edge.is_catching_up()
-            || self.edge.is_retired()
-            || self.edge.is_behind()
-            || self.edge.lacks_old_writes(self.now)
+        self.is_out_of_service() || self.edge.cannot_keep_up(self.now)
+    }
+
+    /// Whether it is stale for another reason than slowness: its disk is in doubt or has failed, or it has retired.
+    pub fn is_out_of_service(&self) -> bool {
+        self.edge.is_catching_up() || self.edge.is_retired() || self.edge.is_behind()
     }
 
     /// Whether the rows have all that is five seconds old, as far as the edge can tell.

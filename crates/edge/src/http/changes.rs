@@ -6,6 +6,9 @@
 //! A new version of the application that changes the relation gives a `reset` too.
 //! The stream is pulled: a client that does not read holds nothing up.
 //!
+//! Invariant: slowness ends no stream. Its client would come back for a snapshot, here or at another
+//! edge, and that work would make edges slower still (`journal/bugs/one-slow-edge.md`).
+//!
 //! Cost: streams that wait at one cursor share one look by the core, and its JSON.
 
 use std::{convert::Infallible, fmt::Display, future::ready, iter::once, sync::Arc};
@@ -120,8 +123,11 @@ pub(super) async fn changes(
 
     // The first look comes before the reply's headers, so that it can still fail as a request.
     let (buffers, looked_at) = (service.buffers.clone(), subject.clone());
-    let first =
-        service.inbox.read(move |committed| look(committed, &looked_at, cursor, &buffers)).await?;
+    let first = service.inbox.read(move |committed| {
+        committed.check_stale(false)?;
+        look(committed, &looked_at, cursor, &buffers)
+    });
+    let first = first.await?;
     let rest = stream::unfold(
         (Arc::clone(&service), subject, Some(first.cursor)),
         move |(service, subject, cursor)| async move {
@@ -195,7 +201,7 @@ async fn wait(service: &Service, subject: Arc<Subject>, cursor: Cursor) -> Resul
     let buffers = service.buffers.clone();
     let progress = service.inbox.wait(move |committed| {
         let has_moved = subject.check(committed).is_err()
-            || committed.is_stale()
+            || committed.is_out_of_service()
             || committed.want_index(subject.relation)
                 && !subject.feed(committed).is_ok_and(|feed| feed.head() == cursor);
         has_moved.then(|| look(committed, &subject, Some(cursor), &buffers))
@@ -221,7 +227,7 @@ fn look(
     buffers: &Budget,
 ) -> Result<Look, Failure> {
     subject.check(committed)?;
-    committed.check_stale(false)?;
+    committed.check_stale(!committed.is_out_of_service())?;
     let (relation, app) = (subject.relation, committed.replica().app().clone());
     let charge = |bytes| body::charge_reply(buffers, bytes);
     let token = committed.read_token(None, relation, &Key::new([]));

@@ -1,9 +1,9 @@
 //! Whether this edge can tell that it is behind the others, and so has no current list or read to give.
 //!
-//! Silence is never evidence, so an edge that is cut off serves what it has. Nor is a neighbour's
-//! slowness, unless that neighbour has announced something that this edge still lacks.
+//! Silence is never evidence, so an edge that is cut off serves what it has. A write that is announced
+//! and does not come may be held up by its sender or by the link, so it only takes away "current".
 //!
-//! Invariant: it only ever sends clients elsewhere, and ends within seconds of its last evidence.
+//! Invariant: only this edge's own delay sends clients elsewhere, and that ends within seconds.
 
 use std::collections::BTreeMap;
 
@@ -224,8 +224,19 @@ impl Lag {
         }
     }
 
+    /// Whether this edge itself has been paused or slow, and has not yet made up for that.
+    pub fn is_running_late(&self, now: Millis) -> bool {
+        self.hears_others() && now < self.behind_until
+    }
+
+    /// Whether it can tell that it lacks writes, whoever is to blame.
     pub fn is_behind(&self, now: Millis) -> bool {
+        self.is_running_late(now)
+            || self.lacks_old_writes(now)
+            || self.hears_others() && self.offered(now).any(|at| at + FETCH_MAX_MS <= now)
+    }
+
+    fn hears_others(&self) -> bool {
         self.silent_rounds < SILENT_ROUNDS
-            && (now < self.behind_until || self.offered(now).any(|at| at + FETCH_MAX_MS <= now))
     }
 }

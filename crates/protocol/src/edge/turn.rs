@@ -55,16 +55,21 @@ impl Edge {
         self.next_timer
     }
 
-    /// Whether it has for seconds lacked writes that a peer is still sending it, as when it is short
-    /// of CPU. Its shell must then refuse reads, since that peer can give fresh ones.
+    /// Whether it has for seconds lacked writes that a peer is still sending it. Either may be the slow one.
     pub fn lacks_old_writes(&self, now: Millis) -> bool {
         self.lag.lacks_old_writes(now)
+    }
+
+    /// Whether it lacks old writes and is running late itself, as when it is short of CPU. Its shell
+    /// must then refuse new reads, since a peer can give fresh ones.
+    pub fn cannot_keep_up(&self, now: Millis) -> bool {
+        self.lag.is_running_late(now) && self.lacks_old_writes(now)
     }
 
     /// Whether what it shows may lack writes that are five seconds old, here or beyond a slow edge.
     pub fn may_be_stale(&self, now: Millis) -> bool {
         let is_too_old = self.reports.ages.is_too_old(&self.state.tree.shape, now);
-        is_too_old && !self.is_cut_off(now) || self.lag.is_behind(now) || self.lacks_old_writes(now)
+        is_too_old && !self.is_cut_off(now) || self.lag.is_behind(now)
     }
 
     /// Greets its neighbours, and acts on what it knows of its own place in the cluster.
@@ -214,7 +219,7 @@ impl Edge {
         let (now, is_cut_off) = (turn.now, self.is_cut_off(turn.now));
         let may_be_stale = self.may_be_stale(now);
         let Self { identity, state, neighbours, catch_up, clients, .. } = self;
-        let is_behind = has_missed_writes || self.lag.is_behind(now);
+        let is_behind = has_missed_writes || self.lag.is_running_late(now);
         let is_starting =
             !neighbours.members.is_empty() && self.lag.is_starting(|| Progress::of(state), now);
         let hears_no_member = self.opened_at + SILENCE_MS <= now

@@ -136,18 +136,23 @@ fn an_edge_that_wakes_to_find_itself_cut_off_soon_serves_what_it_has() {
 }
 
 #[test]
-fn an_edge_that_hears_of_edits_and_cannot_get_them_gives_no_list() {
+fn an_edge_that_hears_of_edits_and_cannot_get_them_gives_a_list_that_is_not_current() {
     let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
+    cluster.set_campaign(2, 10);
     cluster.gets_no_edits = Some(1);
     cluster.set_campaign(1, 10);
     for _ in 0..10 {
         cluster.run(1_000);
         assert!(!phone.sync(&mut cluster, 1).current);
         assert!(phone.copy(false).sync(&mut cluster, 2).current);
+        let mut install = Phone::new("install");
+        assert!(!install.sync(&mut cluster, 1).current);
+        assert_eq!(install.ids("ads"), [2]);
+        assert!(!cluster.edge(1).cannot_keep_up(cluster.now_ms));
     }
     cluster.gets_no_edits = None;
     sync_until_current(&mut phone, &mut cluster, 1);
-    assert_eq!(phone.ids("ads"), [1]);
+    assert_eq!(phone.ids("ads"), [1, 2]);
 }
 
 #[test]

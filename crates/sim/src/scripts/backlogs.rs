@@ -179,31 +179,35 @@ fn a_keeper_recovers_from_each_fault_in_a_storm_with_little_more_work_than_its_m
 
 #[test]
 fn a_keeper_refuses_reads_while_it_cannot_keep_up_but_not_while_it_is_cut_off() -> Result<()> {
-    let refuses = |world: &World, edge| world.core(edge).lacks_old_writes(world.now);
+    let refuses = |world: &World, edge| world.core(edge).cannot_keep_up(world.now);
     let (mut world, routes) = with_a_backlog(4)?;
     world.run_for(12_000)?;
-    assert!(!refuses(&world, C), "it refuses for want of a network");
+    assert!(!world.status(C).is_behind, "it is behind for want of a network");
 
     // The links carry a fraction of what the storm brings.
     world.mix.capacity = Some(Capacity { bytes_per_s: 40_000, latency_ms: 5 });
     world.network.mend(&routes);
     world.storm_for(6000)?;
-    assert!(refuses(&world, C) && world.core(C).may_be_stale(world.now));
-    assert!(world.status(C).is_behind);
+    assert!(world.core(C).may_be_stale(world.now) && world.status(C).is_behind);
+    assert!(!refuses(&world, C), "it refuses because of its links");
+
+    world.node(C).turn_ms = 2500;
+    world.within(6000, |it| refuses(it, C))?;
+    world.node(C).turn_ms = 0;
 
     let routes = world.isolate(C);
-    world.within(6000, |it| !refuses(it, C))?;
+    world.within(6000, |it| !it.core(C).lacks_old_writes(it.now))?;
     world.mix.capacity = None;
     world.network.mend(&routes);
     world.within(30_000, |it| it.unfolded_at(A) == 0)?;
     world.run_for(2000)?;
-    assert!(!refuses(&world, C));
+    assert!(!world.status(C).is_behind);
     Ok(())
 }
 
 /// No start, pause or partition has made the keeper wary.
 #[test]
-fn a_keeper_that_falls_behind_in_calm_weather_refuses_reads_within_five_seconds() -> Result<()> {
+fn a_keeper_that_falls_behind_in_calm_weather_says_so_within_five_seconds() -> Result<()> {
     let mut world = settled(3)?;
     world.run_for(20_000)?;
     world.storm_for(6000)?;
