@@ -12,11 +12,11 @@ use std::{
 use driftwood_protocol::Request;
 
 use super::{inbox::Replier, pace::FULL_GROUP_SYNCS};
-use crate::{budget::Share, failure::Failure};
+use crate::budget::Share;
 
-/// A sync that has queued for this long is turned away. It may wait 1.5 s more once it is taken,
-/// and a device waits for 2 s.
-const SYNC_QUEUE_LIMIT: Duration = Duration::from_millis(400);
+/// A sync that has queued for half of a device's 2 s is turned away. That wastes its handshake and
+/// its upload, so the [intake](super::intake) keeps the queue far shorter.
+const SYNC_QUEUE_LIMIT: Duration = Duration::from_secs(1);
 
 /// Bounded by the inbox's budget for requests, of which each holds a share.
 #[derive(Default)]
@@ -48,9 +48,9 @@ impl Backlog {
     }
 
     pub fn push(&mut self, queued: Queued) {
-        match queued.request {
-            Request::Sync(..) => self.gathering.push(queued),
-            _ => self.requests.push_back(queued),
+        match queued.is_sync() {
+            true => self.gathering.push(queued),
+            false => self.requests.push_back(queued),
         }
     }
 
@@ -58,15 +58,19 @@ impl Backlog {
         self.requests.extend(self.gathering.drain(..));
     }
 
-    /// The oldest request that is still worth answering.
+    /// The oldest request.
     pub fn pop(&mut self) -> Option<Queued> {
-        let is_late = |queued: &mut Queued| {
-            matches!(queued.request, Request::Sync(..))
-                && queued.arrived.elapsed() > SYNC_QUEUE_LIMIT
-        };
-        while let Some(late) = self.requests.pop_front_if(is_late) {
-            late.replier.send(Err(Failure::overloaded()));
-        }
         self.requests.pop_front()
+    }
+}
+
+impl Queued {
+    pub fn is_sync(&self) -> bool {
+        matches!(self.request, Request::Sync(..))
+    }
+
+    /// Whether it is a sync whose device would most likely give up before the answer.
+    pub fn is_hopeless(&self) -> bool {
+        self.is_sync() && self.arrived.elapsed() > SYNC_QUEUE_LIMIT
     }
 }

@@ -17,7 +17,7 @@ use driftwood_protocol::{EdgeId, Request, Response};
 use tokio::sync::oneshot;
 
 use super::{
-    Committed, Priority, Replies,
+    Committed, Intake, Priority, Replies,
     pace::FULL_GROUP_SYNCS,
     queue::{Lane, Receiver, Sender, Urgency, queue},
 };
@@ -52,6 +52,7 @@ pub(crate) struct Inbox {
     is_catching_up: Arc<AtomicBool>,
     /// Those that have no answer yet. It refuses none: it only shows when the core is busy.
     open_syncs: Budget,
+    intake: Arc<Intake>,
 }
 
 /// The core's side.
@@ -59,6 +60,7 @@ pub(crate) struct Events {
     pub queue: Receiver<(Event, Option<Share>)>,
     /// As of the core's last turn.
     pub is_catching_up: Arc<AtomicBool>,
+    pub intake: Arc<Intake>,
 }
 
 #[allow(
@@ -106,12 +108,24 @@ impl Inbox {
     pub fn new() -> (Self, Events) {
         let (sender, queue) = queue();
         let is_catching_up = Arc::<AtomicBool>::default();
-        let events = Events { queue, is_catching_up: is_catching_up.clone() };
+        let intake = Arc::new(Intake::new(Instant::now()));
+        let events =
+            Events { queue, is_catching_up: is_catching_up.clone(), intake: intake.clone() };
         let [messages, requests, reads, waits, open_syncs] =
             [MESSAGES_BYTES, REQUESTS, READS, WAITS, BUSY_OPEN_SYNCS].map(Budget::new);
         let (sender, replies) = (Arc::new(sender), Replies::default());
         (
-            Self { sender, messages, requests, reads, waits, replies, is_catching_up, open_syncs },
+            Self {
+                sender,
+                messages,
+                requests,
+                reads,
+                waits,
+                replies,
+                is_catching_up,
+                open_syncs,
+                intake,
+            },
             events,
         )
     }
@@ -119,6 +133,10 @@ impl Inbox {
     /// Whether the core was catching up when it last finished a turn.
     pub fn is_catching_up(&self) -> bool {
         self.is_catching_up.load(Ordering::Relaxed)
+    }
+
+    pub fn intake(&self) -> &Intake {
+        &self.intake
     }
 
     pub fn replies(&self) -> &Replies {
@@ -137,12 +155,17 @@ impl Inbox {
     /// The core's answer, which comes only once all that it rests on is on disk.
     pub async fn request(&self, request: Request) -> Result<Response, Failure> {
         let share = self.requests.try_take(1).ok_or_else(Failure::overloaded)?;
-        let _open = matches!(request, Request::Sync(..)).then(|| self.open_syncs.try_take(1));
+        let open_sync = matches!(request, Request::Sync(..)).then(|| self.open_syncs.try_take(1));
         let (sender, reply) = oneshot::channel();
         let replier =
             Replier { sender, replies: self.replies.clone(), charges: Charges::current() };
-        self.send(Event::Request(request.into(), replier, Instant::now()), Some(share));
-        reply.await.map_err(|_| unavailable())?
+        let arrived = Instant::now();
+        self.send(Event::Request(request.into(), replier, arrived), Some(share));
+        let answer = reply.await.map_err(|_| unavailable())?;
+        if open_sync.is_some() {
+            self.intake.note_answer(arrived, Instant::now());
+        }
+        answer
     }
 
     /// Whether the core has enough in hand that new connections should wait.

@@ -10,6 +10,7 @@ mod disk;
 mod feed;
 mod founding;
 mod inbox;
+mod intake;
 mod pace;
 mod queue;
 mod recovery;
@@ -18,7 +19,7 @@ mod rules;
 
 use std::{
     collections::BTreeMap,
-    ops::ControlFlow,
+    ops::{ControlFlow, Range},
     sync::{Arc, atomic::Ordering},
     time::{Duration, Instant, SystemTime},
 };
@@ -33,6 +34,7 @@ pub(crate) use feed::{Cursor, Feed, Step};
 use founding::Founding;
 pub(crate) use inbox::Inbox;
 use inbox::{Event, Events, Read, Replier};
+pub(crate) use intake::Intake;
 pub(crate) use pace::Priority;
 use pace::{Hurry, Pace};
 pub(crate) use recovery::Identity;
@@ -72,6 +74,8 @@ struct Shell {
     pace: Pace,
     /// How long the next turn waits for answers to the last, because that one's commit was slow.
     linger: Duration,
+    /// The last commit, and the lingering after it.
+    disk_wait: Range<Instant>,
     hurry: Hurry,
     outbox: Outbox,
     packs: Arc<Packs>,
@@ -107,6 +111,7 @@ impl Driver {
             backlog: Backlog::default(),
             pace: Pace::new(Instant::now()),
             linger: Duration::ZERO,
+            disk_wait: Instant::now()..Instant::now(),
             hurry: Hurry::default(),
             outbox,
             packs,
@@ -131,7 +136,7 @@ impl Driver {
         loop {
             let first_request = self.shell.next_request;
             let (began, flow) = self.handle_group();
-            self.take_requests();
+            let sync_arrivals = self.take_requests();
             self.shell.found_if_allowed(&mut self.edge);
             tell_date(&mut self.edge);
             let outputs = self.edge.flush(self.shell.now(), &mut self.shell.disk);
@@ -142,9 +147,11 @@ impl Driver {
                 && self.shell.founding.honoured.is_none();
             let term = if is_in_doubt { Term::Provisional } else { Term::Lasting };
             let commit_began = Instant::now();
+            self.shell.note_delays(&sync_arrivals, commit_began);
             match self.shell.disk.commit(term) {
                 Ok(()) => {
                     self.shell.linger = pace::linger(commit_began.elapsed());
+                    self.shell.disk_wait = commit_began..Instant::now() + self.shell.linger;
                     self.shell.publish_charter(&self.edge)?;
                     self.shell.note_standing(&self.edge);
                     self.shell.rules_file.update(&self.edge, self.shell.now());
@@ -254,15 +261,21 @@ impl Driver {
         ControlFlow::Continue(())
     }
 
-    fn take_requests(&mut self) {
-        let began = Instant::now();
+    /// Returns when each of the syncs among them arrived.
+    fn take_requests(&mut self) -> Vec<Instant> {
+        let (began, mut sync_arrivals) = (Instant::now(), Vec::new());
         self.edge.set_relay_keys(&self.shell.identity.keyring.keys().relay);
         while let Some(queued) = self.shell.backlog.pop() {
-            self.handle_request(queued.request, queued.replier);
+            sync_arrivals.extend(queued.is_sync().then_some(queued.arrived));
+            match queued.is_hopeless() {
+                true => queued.replier.send(Err(Failure::overloaded())),
+                false => self.handle_request(queued.request, queued.replier),
+            }
             if began.elapsed() >= GROUP_LIMIT {
                 break;
             }
         }
+        sync_arrivals
     }
 
     fn handle_request(&mut self, request: Request, replier: Replier) {
@@ -305,6 +318,15 @@ fn tell_date(edge: &mut Edge) {
 impl Shell {
     fn now(&self) -> Millis {
         self.started.elapsed().as_millis() as Millis
+    }
+
+    /// Tells the [`Intake`] how long each sync of this turn has waited for anything but the disk.
+    fn note_delays(&self, sync_arrivals: &[Instant], now: Instant) {
+        for &arrived in sync_arrivals {
+            let Range { start, end } = self.disk_wait;
+            let for_disk = end.saturating_duration_since(start.max(arrived));
+            self.events.intake.note_sync((now - arrived).saturating_sub(for_disk), now);
+        }
     }
 
     /// Hands a turn's output to the network in one task. Piece by piece, each would wake the

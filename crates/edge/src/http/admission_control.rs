@@ -5,22 +5,24 @@
 //! handshake instead, which is almost free, and its client backs off (`journal/retry-storm.md`).
 //! Only as many as a small part of a core can afford are let in to be told when to come back.
 
-use std::{io, time::Duration};
-
-use tokio::{
-    sync::Mutex,
-    task::yield_now,
-    time::{Instant, sleep},
+use std::{
+    io, sync,
+    time::{Duration, Instant},
 };
+
+use tokio::{sync::Mutex, task::yield_now, time::sleep};
 
 use crate::{driver::Inbox, socket::within};
 
 /// Devices give up after 2 s of silence, and do better at another edge well before that.
 const WAIT_LIMIT: Duration = Duration::from_millis(750);
 const LOOK_EVERY: Duration = Duration::from_millis(1);
-/// Refusals over TLS are this far apart, after a first burst.
-const REFUSAL_GAP: Duration = Duration::from_millis(5);
-const REFUSAL_BURST: u32 = 32;
+/// Turns may be taken this far ahead of their time, since timers are coarse.
+const TURNS_AHEAD: Duration = Duration::from_millis(100);
+/// Refusals over TLS are so many turns apart, and at least this far, after a first burst.
+const TURNS_PER_REFUSAL: u32 = 2;
+const REFUSAL_GAP_MIN: Duration = Duration::from_millis(5);
+const REFUSALS_AHEAD: Duration = Duration::from_millis(155);
 
 /// One thread's queue of connections that have not begun their handshakes.
 #[derive(Default)]
@@ -29,9 +31,13 @@ pub(super) struct Line(Mutex<()>);
 /// What the threads' queues share.
 #[derive(Default)]
 pub(crate) struct AdmissionControl {
-    /// When all refusals so far would have ended, at one each [`REFUSAL_GAP`].
-    refusals_end_at: Mutex<Option<Instant>>,
+    turns: RateLimit,
+    refusals: RateLimit,
 }
+
+/// When the next event is due.
+#[derive(Default)]
+struct RateLimit(sync::Mutex<Option<Instant>>);
 
 /// On what terms a connection came in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,36 +50,43 @@ pub(super) enum Turn {
 impl AdmissionControl {
     /// Fails if no turn comes in time, and the edge cannot afford to say so.
     pub(super) async fn pass(&self, line: &Line, inbox: &Inbox) -> io::Result<Turn> {
-        match line.wait_for_turn(inbox).await {
+        match within(WAIT_LIMIT, self.take_turn(line, inbox)).await {
             Ok(()) => Ok(Turn::Taken),
-            Err(_) if self.can_afford_refusal(Instant::now()).await => Ok(Turn::Missed),
+            Err(_) if self.can_afford_refusal(inbox, Instant::now()) => Ok(Turn::Missed),
             Err(error) => Err(error),
         }
     }
 
-    async fn can_afford_refusal(&self, now: Instant) -> bool {
-        let mut end_at = self.refusals_end_at.lock().await;
-        let next_end_at = end_at.unwrap_or(now).max(now) + REFUSAL_GAP;
-        let can_afford = next_end_at <= now + REFUSAL_BURST * REFUSAL_GAP;
-        if can_afford {
-            *end_at = Some(next_end_at);
+    async fn take_turn(&self, line: &Line, inbox: &Inbox) -> io::Result<()> {
+        let _first = line.0.lock().await;
+        // Links, and connections that are already in, go first.
+        yield_now().await;
+        while !self.can_afford_turn(inbox, Instant::now()) {
+            sleep(LOOK_EVERY.max(inbox.intake().gap(Instant::now()) / 4)).await;
         }
-        can_afford
+        Ok(())
+    }
+
+    fn can_afford_turn(&self, inbox: &Inbox, now: Instant) -> bool {
+        !inbox.is_busy() && self.turns.take(inbox.intake().gap(now), TURNS_AHEAD, now)
+    }
+
+    fn can_afford_refusal(&self, inbox: &Inbox, now: Instant) -> bool {
+        let gap = REFUSAL_GAP_MIN.max(TURNS_PER_REFUSAL * inbox.intake().gap(now));
+        self.refusals.take(gap, REFUSALS_AHEAD, now)
     }
 }
 
-impl Line {
-    async fn wait_for_turn(&self, inbox: &Inbox) -> io::Result<()> {
-        within(WAIT_LIMIT, async {
-            let _turn = self.0.lock().await;
-            // Links, and connections that are already in, go first.
-            yield_now().await;
-            while inbox.is_busy() {
-                sleep(LOOK_EVERY).await;
-            }
-            Ok(())
-        })
-        .await
+impl RateLimit {
+    /// Allows an event that is due within `ahead`, and makes the next one due a `gap` later.
+    fn take(&self, gap: Duration, ahead: Duration, now: Instant) -> bool {
+        let mut next_at = self.0.lock().expect("nothing panics under this lock");
+        let due_at = next_at.unwrap_or(now).max(now);
+        let is_allowed = due_at <= now + ahead;
+        if is_allowed {
+            *next_at = Some(due_at + gap);
+        }
+        is_allowed
     }
 }
 
@@ -101,19 +114,33 @@ mod tests {
         while !inbox.is_busy() {
             inbox.request(Request::Reach(ReadToken::default())).now_or_never();
         }
-        *admission_control.refusals_end_at.lock().await =
+        *admission_control.refusals.0.lock().unwrap() =
             Some(Instant::now() + Duration::from_secs(3600));
         assert!(admission_control.pass(&Line::default(), &inbox).await.is_err());
     }
 
-    #[tokio::test]
-    async fn refusals_are_explained_in_a_burst_and_then_at_a_steady_rate() {
-        let (admission_control, now) = (AdmissionControl::default(), Instant::now());
-        for _ in 0..REFUSAL_BURST {
-            assert!(admission_control.can_afford_refusal(now).await);
+    #[test]
+    fn refusals_are_explained_in_a_burst_and_then_at_a_steady_rate() {
+        let (admission_control, (inbox, _events)) = (AdmissionControl::default(), Inbox::new());
+        let now = Instant::now();
+        for _ in 0..32 {
+            assert!(admission_control.can_afford_refusal(&inbox, now));
         }
-        assert!(!admission_control.can_afford_refusal(now).await);
-        assert!(admission_control.can_afford_refusal(now + REFUSAL_GAP).await);
-        assert!(!admission_control.can_afford_refusal(now + REFUSAL_GAP).await);
+        assert!(!admission_control.can_afford_refusal(&inbox, now));
+        assert!(admission_control.can_afford_refusal(&inbox, now + REFUSAL_GAP_MIN));
+        assert!(!admission_control.can_afford_refusal(&inbox, now + REFUSAL_GAP_MIN));
+    }
+
+    #[test]
+    fn an_edge_whose_syncs_wait_long_pays_for_few_handshakes_though_its_queue_is_short() {
+        let (admission_control, (inbox, _events)) = (AdmissionControl::default(), Inbox::new());
+        let now = Instant::now();
+        (0..8).for_each(|_| inbox.intake().note_sync(Duration::from_millis(300), now));
+        let second = (500..1500).map(|ms| now + Duration::from_millis(ms));
+        let is_let_in = |&at: &Instant| {
+            admission_control.can_afford_turn(&inbox, at)
+                || admission_control.can_afford_refusal(&inbox, at)
+        };
+        assert!((20..60).contains(&second.filter(is_let_in).count()));
     }
 }

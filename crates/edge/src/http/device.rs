@@ -61,7 +61,10 @@ pub(super) async fn sync(
         Turn::Missed => Err(Failure::overloaded()),
     };
     let chunks = answered.map_err(|failure| match failure.detail.code {
-        ErrorCode::Overloaded => service.retry_slots.refuse(Instant::now()),
+        ErrorCode::Overloaded => {
+            let now = Instant::now();
+            service.retry_slots.refuse(service.inbox.intake().gap(now), now)
+        }
         _ => failure,
     })?;
     let length: usize = chunks.iter().map(Bytes::len).sum();

@@ -1,0 +1,155 @@
+//! How fast this edge can take syncs, as measured by how long they wait for its processor.
+//!
+//! No fixed rate or length of queue would do, since an edge may have many cores or a sliver of one.
+//! So, as in TCP, the rate falls below what was just served while syncs wait too long, and rises
+//! again while they do not. Waits for the disk or for other edges never set a limit by themselves,
+//! or a slow disk or a partition would turn devices away.
+//!
+//! Invariant: there is no limit until syncs have waited too long, and none soon after the last that did.
+
+use std::{
+    sync::{Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+/// A sync takes about four turns on two edges, and its batch is sent elsewhere too after 450 ms.
+const DELAY_TARGET: Duration = Duration::from_millis(100);
+/// The target while answers take over [`SLOW_ANSWER`]. An edge that is short of CPU may then be
+/// swamping a keeper that is shorter still. The [pace](super::pace) alone stays under it.
+const STRICT_DELAY_TARGET: Duration = Duration::from_millis(35);
+const SLOW_ANSWER: Duration = Duration::from_millis(900);
+/// The rate changes once in this time, so that each change has shown its effect before the next.
+const PERIOD: Duration = Duration::from_millis(400);
+/// The rate's factor for a period in which most syncs waited too long, and for any other.
+const DECREASE: f64 = 0.75;
+const INCREASE: f64 = 1.15;
+/// One slow period, as in a large write, takes no more off the rate than this.
+const DECREASE_MAX: f64 = 0.5;
+/// So syncs go on being measured, whatever else keeps the edge busy.
+const RATE_MIN_PER_S: f64 = 1.0;
+const UNLIMITED_PER_S: f64 = 100_000.0;
+
+/// The core's thread measures, and the network's threads obey.
+pub(crate) struct Intake(Mutex<Period>);
+
+struct Period {
+    began: Instant,
+    rate_per_s: f64,
+    /// In the period before this one.
+    served_per_s: f64,
+    syncs: u32,
+    late_syncs: u32,
+    strict_until: Instant,
+}
+
+impl Intake {
+    pub fn new(now: Instant) -> Self {
+        let rate_per_s = UNLIMITED_PER_S;
+        Self(Mutex::new(Period {
+            began: now,
+            rate_per_s,
+            served_per_s: 0.0,
+            syncs: 0,
+            late_syncs: 0,
+            strict_until: now,
+        }))
+    }
+
+    /// The core has come to a sync that has waited for `delay`.
+    pub fn note_sync(&self, delay: Duration, now: Instant) {
+        let mut period = self.period_at(now);
+        period.syncs += 1;
+        let target = if now < period.strict_until { STRICT_DELAY_TARGET } else { DELAY_TARGET };
+        period.late_syncs += u32::from(delay > target);
+    }
+
+    /// A sync that `arrived` then has been answered.
+    pub fn note_answer(&self, arrived: Instant, now: Instant) {
+        if arrived + SLOW_ANSWER < now {
+            self.period_at(now).strict_until = now + 4 * PERIOD;
+        }
+    }
+
+    /// How far apart syncs should begin.
+    pub fn gap(&self, now: Instant) -> Duration {
+        Duration::from_secs_f64(self.period_at(now).rate_per_s.recip())
+    }
+
+    fn period_at(&self, now: Instant) -> MutexGuard<'_, Period> {
+        let mut period = self.0.lock().expect("nothing panics under this lock");
+        if period.began + PERIOD <= now {
+            *period = period.next(now);
+        }
+        period
+    }
+}
+
+impl Period {
+    fn next(&self, now: Instant) -> Self {
+        let length = now - self.began;
+        let served_per_s = f64::from(self.syncs) / PERIOD.as_secs_f64();
+        let mut calm_periods = length.div_duration_f64(PERIOD);
+        let mut rate_per_s = self.rate_per_s;
+        if 2 * self.late_syncs > self.syncs {
+            let least_per_s = DECREASE_MAX * self.served_per_s;
+            rate_per_s = (DECREASE * served_per_s).max(least_per_s).min(DECREASE * rate_per_s);
+            calm_periods -= 1.0;
+        }
+        rate_per_s =
+            (rate_per_s * INCREASE.powf(calm_periods)).clamp(RATE_MIN_PER_S, UNLIMITED_PER_S);
+        Self { began: now, rate_per_s, served_per_s, syncs: 0, late_syncs: 0, ..*self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LATE: Duration = Duration::from_millis(300);
+
+    /// Plays so many periods, in each of which a crowd takes every turn. Syncs are late beyond
+    /// `capacity_per_s`. Returns the last period's rate.
+    fn crowd(intake: &Intake, now: &mut Instant, periods: u32, capacity_per_s: f64) -> f64 {
+        let mut rate_per_s = 0.0;
+        for _ in 0..periods {
+            rate_per_s = intake.gap(*now).as_secs_f64().recip().min(10.0 * capacity_per_s);
+            let delay = if rate_per_s > capacity_per_s { LATE } else { Duration::ZERO };
+            let syncs = (rate_per_s * PERIOD.as_secs_f64()).ceil() as u32;
+            (0..syncs).for_each(|_| intake.note_sync(delay, *now));
+            *now += PERIOD;
+        }
+        rate_per_s
+    }
+
+    #[test]
+    fn the_rate_follows_the_capacity_down_and_up() {
+        let mut now = Instant::now();
+        let intake = Intake::new(now);
+        for capacity_per_s in [20.0, 2000.0, 100.0] {
+            let share = crowd(&intake, &mut now, 50, capacity_per_s) / capacity_per_s;
+            assert!((0.6..1.3).contains(&share), "{share} of {capacity_per_s} a second");
+        }
+    }
+
+    #[test]
+    fn slow_answers_set_a_limit_only_at_an_edge_that_is_short_of_cpu() {
+        for (delay_ms, is_limited) in [(25, false), (60, true)] {
+            let arrived = Instant::now();
+            let now = arrived + 2 * SLOW_ANSWER;
+            let intake = Intake::new(now);
+            intake.note_answer(arrived, now);
+            intake.note_sync(Duration::from_millis(delay_ms), now);
+            assert_eq!(intake.gap(now) < intake.gap(now + PERIOD), is_limited);
+        }
+    }
+
+    #[test]
+    fn the_limit_wears_off_when_no_sync_comes() {
+        let now = Instant::now();
+        let intake = Intake::new(now);
+        let unlimited = intake.gap(now);
+        (0..10).for_each(|_| intake.note_sync(LATE, now));
+        assert!(intake.gap(now + PERIOD) > Duration::from_millis(40));
+        assert_eq!(intake.gap(now + Duration::from_secs(86_400)), unlimited);
+    }
+}
