@@ -141,7 +141,7 @@ impl Edge {
         let State { amendments, edits, ledgers, tree, own_adds, roll_call, quorum, .. } =
             &mut self.state;
         if let Some(resting) = resting {
-            ledgers.bear_totals(from, &resting.enclosed, tree, io)?;
+            ledgers.bear_totals(from, &resting, tree, io)?;
         }
         if let Message::Report(report) = &mut message
             && !self.reports.expand(from, report, io)

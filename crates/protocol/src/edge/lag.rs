@@ -13,7 +13,7 @@ use super::{links::Links, outage::Progress, tuning::ROUND_MS};
 use crate::{EdgeId, Millis};
 
 /// The part of a list's five seconds that one edge may use up by running late.
-const DELAY_MAX_MS: u64 = 1000;
+pub(super) const DELAY_MAX_MS: u64 = 1000;
 /// After any delay, links are up again and have repaired edits and totals within this time.
 const RECOVERY_MS: u64 = 3000;
 /// How long announced edits may take to arrive. One lost message is retried within it.
@@ -39,8 +39,8 @@ pub(super) struct Lag {
     /// How far the first edge to say hello had come, and until when it may take to come as far.
     start_target: Option<(Progress, Millis)>,
     is_greeted: bool,
-    /// Something has been done late in this round.
-    was_late: bool,
+    /// The longest delay in this round.
+    round_delay_ms: Millis,
     /// When the delay began that `behind_until` is for.
     late_since: Millis,
     behind_until: Millis,
@@ -83,7 +83,7 @@ impl Lag {
             greeting_until: now + GREETING_MS,
             start_target: None,
             is_greeted: false,
-            was_late: false,
+            round_delay_ms: 0,
             late_since: now,
             behind_until: 0,
             wary_until: now + WARY_MS,
@@ -96,12 +96,13 @@ impl Lag {
 
     /// Something has been done `delay_ms` after it should have been.
     pub fn note_delay(&mut self, delay_ms: Millis, now: Millis) {
+        self.round_delay_ms = self.round_delay_ms.max(delay_ms);
         if let Some(excess_ms) = delay_ms.checked_sub(DELAY_MAX_MS) {
             let began = now.saturating_sub(delay_ms);
             self.late_since =
                 if now < self.behind_until { self.late_since.min(began) } else { began };
             self.behind_until = self.behind_until.max(now + excess_ms.min(RECOVERY_MS));
-            (self.wary_until, self.was_late) = (now + WARY_MS, true);
+            self.wary_until = now + WARY_MS;
         }
     }
 
@@ -202,10 +203,10 @@ impl Lag {
         self.announced.values().filter(move |it| now < it.heard_at + HEARD_MS).map(|it| it.first.1)
     }
 
-    /// Says whether anything was done late in the round that has ended.
-    pub fn note_round(&mut self) -> bool {
+    /// Returns the longest delay in the round that has ended.
+    pub fn note_round(&mut self) -> Millis {
         self.silent_rounds = self.silent_rounds.saturating_add(1);
-        std::mem::take(&mut self.was_late)
+        std::mem::take(&mut self.round_delay_ms)
     }
 
     /// Forgets the announcements that are among `seen`, or whose edits cannot be asked for.

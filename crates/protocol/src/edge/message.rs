@@ -51,6 +51,10 @@ pub(super) struct Resting {
     pub run: u64,
     /// Those that it may not have yet.
     pub enclosed: Vec<Batch>,
+    /// Release 0.1.0 names none, and may mean any.
+    pub names_ledgers: bool,
+    /// The ledgers of those that are short of three disks even with the receiver's.
+    pub ledgers: Vec<LedgerId>,
 }
 
 #[derive(Debug)]

@@ -29,6 +29,7 @@ mod shares;
 mod slices;
 mod slow;
 mod staleness;
+mod stand_ins;
 mod tables;
 mod third_copies;
 mod tokens;

@@ -22,12 +22,13 @@ pub(super) use window::Places;
 use window::Window;
 
 use super::{
+    lag::DELAY_MAX_MS,
     message::{Arrived, Envelope, Hello, Message, Piece, Resting, Topic},
     tree::Explanation,
-    tuning::{REQUEST_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
+    tuning::{DETOUR_MS, REQUEST_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
     wire,
 };
-use crate::{EdgeId, Millis, Output, batch::Batch};
+use crate::{EdgeId, LedgerId, Millis, Output, batch::Batch};
 
 /// Offers of up to this many pieces go whole, and so never wait for room.
 const WHOLE_OFFER_PIECES: usize = 8;
@@ -38,6 +39,8 @@ const CLOGGED_WINDOWS: usize = 4;
 const PATIENCE_UP_MS: Millis = 2000;
 const PATIENCE_DOWN_MS: Millis = 400;
 const PATIENCE_MAX_MS: Millis = 16_000;
+/// A question and its answer wait for a processor about so often: in each edge's network and core, both ways.
+const DELAYS_PER_ROUND_TRIP: Millis = 6;
 
 /// Names the time during which one run of this edge has known one run of a peer.
 ///
@@ -52,6 +55,7 @@ pub(super) struct Links {
     nonces: u64,
     piece_bytes: usize,
     patience_ms: Millis,
+    detour_ms: Millis,
     peers: BTreeMap<EdgeId, Peer>,
     pub confirmations: Confirmations,
     parcels: Parcels,
@@ -99,8 +103,11 @@ pub(super) enum Clearance {
     Dropped,
     /// Every write under them is on three disks.
     Free,
-    /// Those that are not are on the receiver's, or are enclosed.
-    RestingOnReceiver(Vec<Batch>),
+    /// Those that are not are on the receiver's, or are enclosed. See [`Resting`].
+    RestingOnReceiver {
+        enclosed: Vec<Batch>,
+        ledgers: Vec<LedgerId>,
+    },
 }
 
 impl Links {
@@ -111,6 +118,7 @@ impl Links {
             nonces: 0,
             piece_bytes,
             patience_ms: 0,
+            detour_ms: DETOUR_MS,
             peers: BTreeMap::new(),
             confirmations: Confirmations::default(),
             parcels: Parcels::new(piece_bytes),
@@ -164,6 +172,13 @@ impl Links {
     /// handshakes and whole vectors of totals at both ends, and make more edges slow.
     pub fn patience_ms(&self) -> Millis {
         self.patience_ms
+    }
+
+    /// How long to wait for an answer about a batch before sending the batch to another edge too.
+    ///
+    /// It grows with this edge's own recent delays. Those make answers late, and more copies would make them later.
+    pub fn detour_ms(&self) -> Millis {
+        self.detour_ms
     }
 
     /// Notes a message, and says whether it begins a new session.
@@ -333,7 +348,8 @@ impl Links {
     /// must not be repeated then: repeats would lengthen the queue that has made it late.
     pub fn is_queued(&self, edge: EdgeId, lost_at: Millis, now: Millis) -> bool {
         let sent_at = lost_at.saturating_sub(RETRY_MS);
-        self.peers.get(&edge).is_some_and(|it| it.window.is_queued(sent_at, self.piece_bytes, now))
+        let is_on_link = |it: &Peer| it.window.is_queued(sent_at, self.piece_bytes, now);
+        now < sent_at + self.detour_ms || self.peers.get(&edge).is_some_and(is_on_link)
     }
 
     /// Whether so much is on its way to `edge` that no client could wait for more.
@@ -379,12 +395,12 @@ impl Links {
                 Clearance::Free => {
                     self.send_resting(held.to, held.message, None, held.explanation, now)
                 }
-                Clearance::RestingOnReceiver(enclosed) => {
+                Clearance::RestingOnReceiver { enclosed, ledgers } => {
                     if let Some(run) = self.peers.get(&held.to).and_then(|peer| peer.run) {
                         self.send_resting(
                             held.to,
                             held.message,
-                            Some(Resting { run, enclosed }),
+                            Some(Resting { run, enclosed, names_ledgers: true, ledgers }),
                             held.explanation,
                             now,
                         );
@@ -431,9 +447,11 @@ impl Links {
         self.parcels.is_receiving(edge, topic)
     }
 
-    /// Begins a round. This edge `was_late` with something in the last.
-    pub fn on_round(&mut self, was_late: bool, now: Millis) {
-        self.patience_ms = match was_late {
+    /// Begins a round. In the last, this edge was at worst `delay_ms` late with something.
+    pub fn on_round(&mut self, delay_ms: Millis, now: Millis) {
+        let round_trip_ms = DELAYS_PER_ROUND_TRIP * delay_ms.min(DELAY_MAX_MS);
+        self.detour_ms = round_trip_ms.max(self.detour_ms / 2).max(DETOUR_MS);
+        self.patience_ms = match delay_ms >= DELAY_MAX_MS {
             true => PATIENCE_MAX_MS.min(self.patience_ms + PATIENCE_UP_MS),
             false => self.patience_ms.saturating_sub(PATIENCE_DOWN_MS),
         };
@@ -466,7 +484,7 @@ mod tests {
     use driftwood_lattice::{Actor, Dot, DotSet};
 
     use super::*;
-    use crate::{LedgerId, edge::tree::Report};
+    use crate::edge::tree::Report;
 
     fn topics_of_pieces(outputs: Vec<Output>) -> std::collections::BTreeSet<Topic> {
         let topic = |output| match output {

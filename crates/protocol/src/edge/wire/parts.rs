@@ -22,7 +22,7 @@ use crate::{
     },
 };
 
-fields!(Resting => proto::Resting { run, enclosed });
+fields!(Resting => proto::Resting { run, enclosed, names_ledgers, ledgers });
 fields!(Hello => proto::Hello {
     needs_you, hears_you, counts_on_you, charter_digest, edits_digest, totals_digest, watches,
     roll_call: needed, progress: needed, is_caught_up, gathered_digest, silent, calm,

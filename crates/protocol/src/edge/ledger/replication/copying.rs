@@ -14,7 +14,7 @@ use crate::{
         Io,
         ledger::{Ledgers, Offered, book::pending_log::PendingLog},
         links::Written,
-        tuning::{DETOUR_MS, RETRY_MS},
+        tuning::RETRY_MS,
     },
 };
 
@@ -76,7 +76,7 @@ impl Ledgers {
     pub(super) fn find_stand_ins(&mut self, io: &mut Io) {
         for (id, tries) in self.pending.pressing(STAND_IN_BATCHES, io.now) {
             if self.offer_outsider(id, tries, io) {
-                self.pending.note_stand_in_tried(id, io.now + DETOUR_MS);
+                self.pending.note_stand_in_tried(id, io.now + io.links.detour_ms());
             }
         }
         let mut turns = 0;

@@ -6,7 +6,8 @@
 //! disk is nearly always a keeper's. While one is away, any edge stands in (hinted handoff).
 //!
 //! Where there is no third, as on a side of two, it is enough that the receiver has the batch. The
-//! message says so, and the receiver then takes all that it carries as exposed too.
+//! message names the batch's ledger, and the receiver then takes what it carries for that as exposed too.
+//! A receiver that is itself the third disk exposes nothing, or batches would spread from carrier to carrier.
 //!
 //! Invariant: a write under a total is on three disks, or on the disk of every edge that has the total.
 //! If fewer than three keepers fold an exposed batch, totals wait for a [copy of the book](crate::edge::ledger::recovery::third_copy) instead.
@@ -18,13 +19,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftwood_flow::Combine;
 
 use crate::{
-    EdgeId, LedgerId, Millis, Storage, WireError,
+    EdgeId, Layout, LedgerId, Millis, Storage, WireError,
     batch::{Batch, BatchId},
     edge::{
         Io,
         ledger::{Ledgers, Offered, book::Book, book::pending_log::Held, book::slice::Slice},
         links::{Clearance, Links, Written},
-        message::Message,
+        message::{Message, Resting},
         tree::{ClosedSlots, Node, Slot, Tree, Vector},
         tuning::DETOUR_MS,
     },
@@ -107,12 +108,21 @@ impl Barrier {
     pub fn forget(&mut self, closed: &ClosedSlots) {
         self.sums.by_ledger.values_mut().for_each(|sums| closed.clear(sums));
     }
+}
 
-    /// The ledgers that have exposed batches.
-    fn ledgers(&self) -> impl Iterator<Item = LedgerId> {
-        let from = |ledger| Some(self.places.range(BatchId::first_of(ledger)..).next()?.0.ledger);
-        std::iter::successors(from(LedgerId(0)), move |it| from(LedgerId(it.0.checked_add(1)?)))
-    }
+/// The ledgers that have exposed batches.
+fn ledgers_among(places: &BTreeMap<BatchId, u64>) -> impl Iterator<Item = LedgerId> {
+    let from = |ledger| Some(places.range(BatchId::first_of(ledger)..).next()?.0.ledger);
+    std::iter::successors(from(LedgerId(0)), move |it| from(LedgerId(it.0.checked_add(1)?)))
+}
+
+/// The other edges that have a batch, but for those that are about to take their disks away.
+fn copies_of(id: BatchId, layout: &Layout, links: &Links) -> impl Iterator<Item = EdgeId> {
+    links.confirmations.holders(id).filter(|&it| !links.may_be_dead(it) && !layout.is_retired(it))
+}
+
+fn has_copy_beside(edge: EdgeId, id: BatchId, me: EdgeId, layout: &Layout, links: &Links) -> bool {
+    !layout.is_retired(me) && copies_of(id, layout, links).any(|it| it != edge)
 }
 
 impl Ledgers {
@@ -152,7 +162,7 @@ impl Ledgers {
     pub(in crate::edge::ledger) fn expose(&mut self, id: BatchId, try_at: Millis, io: &Io) {
         if !self.is_durable(id, io.links) && !self.barrier.places.contains_key(&id) {
             let Barrier { exposed, places, next_place, .. } = &mut self.barrier;
-            let patient_until = io.now + DETOUR_MS + io.links.patience_ms();
+            let patient_until = io.now + io.links.detour_ms() + io.links.patience_ms();
             exposed.insert(*next_place, Exposed { id, patient_until, try_at, tries: 0 });
             places.insert(id, *next_place);
             *next_place += 1;
@@ -174,12 +184,12 @@ impl Ledgers {
         }
     }
 
-    /// Totals have come that rest on this disk, once it has the `enclosed` batches. They do not say
-    /// which others they count, so all that are carried are exposed.
+    /// Totals have come that rest on this disk, once it has the enclosed batches. They do not say
+    /// which others they count, so all that are carried for their ledgers are exposed.
     pub fn bear_totals(
         &mut self,
         from: EdgeId,
-        enclosed: &[Batch],
+        Resting { enclosed, names_ledgers, ledgers, .. }: &Resting,
         tree: &mut Tree,
         io: &mut Io,
     ) -> Result<(), WireError> {
@@ -187,12 +197,20 @@ impl Ledgers {
         for batch in enclosed {
             self.take(batch, &batch.updates()?, Some(from), tree, io);
         }
+        if *names_ledgers && ledgers.is_empty() {
+            return Ok(());
+        }
         self.mark_carried(true, io.disk);
-        let carried = self.barrier.carried_since.replace(Vec::new());
+        let (carried, mut unexposed) = (self.barrier.carried_since.take(), Vec::new());
         let all = || self.pending.ids().filter(|id| !self.keeps(id.ledger)).collect();
         for id in carried.unwrap_or_else(all) {
-            self.expose(id, io.now, io);
+            if !names_ledgers || ledgers.contains(&id.ledger) {
+                self.expose(id, io.now, io);
+            } else if self.holds(id) {
+                unexposed.push(id);
+            }
         }
+        self.barrier.carried_since = Some(unexposed);
         Ok(())
     }
 
@@ -288,18 +306,12 @@ impl Ledgers {
     }
 
     fn is_durable(&self, id: BatchId, links: &Links) -> bool {
-        !self.holds(id) || self.copies_of(id, links).count() >= COPIES
+        !self.holds(id) || copies_of(id, &self.layout, links).count() >= COPIES
     }
 
     /// Whether a batch would be on three disks if `edge` had it too.
     pub fn has_copy_beside(&self, edge: EdgeId, id: BatchId, links: &Links) -> bool {
-        !self.layout.is_retired(self.me) && self.copies_of(id, links).any(|it| it != edge)
-    }
-
-    /// The other edges that have a batch, but for those that are about to take their disks away.
-    fn copies_of(&self, id: BatchId, links: &Links) -> impl Iterator<Item = EdgeId> {
-        let counts = |&it: &EdgeId| !links.may_be_dead(it) && !self.layout.is_retired(it);
-        links.confirmations.holders(id).filter(counts)
+        has_copy_beside(edge, id, self.me, &self.layout, links)
     }
 
     /// Whether what was heard of another ledger may count an exposed batch.
@@ -324,12 +336,12 @@ impl Ledgers {
 
     /// Sends the totals that may go. It must end each turn, so that they wait for all that it has counted.
     pub fn release_totals(&mut self, tree: &mut Tree, io: &mut Io) {
-        if self.barrier.is_marked && self.barrier.ledgers().all(|it| self.keeps(it)) {
+        if self.barrier.is_marked && ledgers_among(&self.barrier.places).all(|it| self.keeps(it)) {
             self.mark_carried(false, io.disk);
         }
         let bare = self.books.values().filter_map(|book| Some((book.bare_from()?, book)));
         let bare = Vec::from_iter(bare.filter(|(_, book)| !self.cannot_copy(book, io)));
-        let Barrier { exposed, receivers, next_place, .. } = &mut self.barrier;
+        let Barrier { exposed, places, receivers, next_place, .. } = &mut self.barrier;
         let (now, piece_bytes) = (io.now, self.tuning.piece_bytes);
         let explain = |to, message: &Message| {
             tree.explain(&message.totals(to, &tree.shape), !message.is_comparison())
@@ -363,7 +375,7 @@ impl Ledgers {
             if !exposed.range(..place).any(|(_, it)| is_counted(it)) {
                 // A partner's successor must not take totals that rest on the partner's disk.
                 return match counted.into_iter().any(|(_, book)| !book.behind.is_empty()) {
-                    true => Clearance::RestingOnReceiver(Vec::new()),
+                    true => Clearance::RestingOnReceiver { enclosed: vec![], ledgers: vec![] },
                     false => Clearance::Free,
                 };
             }
@@ -372,7 +384,7 @@ impl Ledgers {
             let lacked = exposed.range(*first_lacked..).find(|(_, it)| is_lacked(it.id));
             *first_lacked = lacked.map_or(*next_place, |(&place, _)| place);
             // Totals that rest on the receiver hold up its own, so a third disk is given its chance.
-            let is_overdue = waited_ms >= DETOUR_MS;
+            let is_overdue = waited_ms >= links.detour_ms();
             let has_no_third =
                 is_overdue || offered.is_some() || links.alive(now).all(|it| it == to);
             if !has_no_third || links.may_be_dead(to) {
@@ -395,7 +407,14 @@ impl Ledgers {
                     None => {}
                 }
             }
-            Clearance::RestingOnReceiver(self.pending.load_in_turn(enclosed, io.disk))
+            let is_short = |id| !has_copy_beside(to, id, self.me, &self.layout, links);
+            let ledgers = ledgers_among(places).filter(|&ledger| {
+                let from_first = places.range(BatchId::first_of(ledger)..);
+                let mut own = from_first.take_while(|(id, _)| id.ledger == ledger);
+                own.any(|(&id, &at)| at < place && is_short(id))
+            });
+            let enclosed = self.pending.load_in_turn(enclosed, io.disk);
+            Clearance::RestingOnReceiver { enclosed, ledgers: ledgers.collect() }
         });
     }
 
@@ -434,7 +453,8 @@ impl Ledgers {
                 edges.retain(|it| !holders.contains(it) && !mates.contains(it));
                 let is_tried = self.offer_stand_in(id, tries, edges, io);
                 if let Some(it) = self.barrier.exposed.get_mut(&place) {
-                    (it.try_at, it.tries) = (io.now + DETOUR_MS, tries + usize::from(is_tried));
+                    (it.try_at, it.tries) =
+                        (io.now + io.links.detour_ms(), tries + usize::from(is_tried));
                 }
             }
         }

@@ -1,0 +1,22 @@
+# A large cluster stalled after a split
+
+**Found by** an independent check at scale: `driftwood-lab load workloads/scale/split-light.toml --seed 568769733 --scale 0.2 --edge-cores 5`. Once the first split healed, 200 edges finished no sync for 50 s.
+
+**The cause** was a chain reaction at the barrier. Totals that had waited 450 ms for a third disk went to each watcher with their batches enclosed. The receiver could not tell which batches they rested on, so it exposed all that it carried, and after a split that is many.
+It sent each to another stand-in every 450 ms, and its own totals were held meanwhile. Those then rested on its watchers, which did the same. Once a round trip took over 450 ms, each carrier made more than one new carrier, and the work kept round trips long.
+
+**The fix.** Resting totals name the ledgers whose batches are short of three disks even with the receiver's, and the receiver exposes only those. As a rule it is the third disk, and exposes nothing. An earlier release names none, and is treated as before.
+An edge also waits six times its own recent delay, up to 6 s, before it copies a batch again (`Links::detour_ms`).
+
+| At 16 of the 200 edges, from 65 to 90 s; one run each | Before | With named ledgers |
+|---|---|---|
+| Batches sent to stand-ins | 7,426 | 33 |
+| Bytes of batches sent | 84 MB | 1.4 MB |
+| In all: syncs finished from 75 to 105 s | 0 | 171 |
+| In all: wrong answers by 105 s | 72 | 0 |
+
+**Wrong guesses.** We first blamed the snapshots of streams that late edges ended, and contacts that changed with each late hello. The counters showed one new stream, and hardly more gossip.
+
+**Test.** `scripts/stand_ins.rs`: 60 edges with turns of 700 ms heal a split. They sent 7,314 copies of 60 batches, and still carried 400 after 40 s. With named ledgers they sent 120, and carried none after 22 s.
+
+**Cost.** A few bytes in a resting message. At an edge with delays over 75 ms, a silent stand-in holds totals up for longer.
