@@ -10,8 +10,11 @@ Refusals over TLS and `Retry-After` follow that rate. A sync that is in is dropp
 
 We reasoned about two other measures. A sync's whole time would throttle an edge in a partition, or on a slow disk. A bound on open connections would be filled by slow phones.
 
-**After.** With this change alone, in one run, all 7,000 finished within 75 s, and no answer was wrong. The worst 5 s had 37 syncs. Most of the remaining waste was copies to stand-ins, which slow answers set off.
+**A wrong guess.** We thought that an edge's own delay would be enough. But three of five runs still finished nothing for 20 s or more: edges just under the target swamped the keepers of the busiest ledger, so no list was current.
+The target is therefore 35 ms while answers take over 900 ms.
+
+**After,** with [the fix for stand-ins](stall-after-a-split.md) too: three runs had finished 3,691, 4,574 and 4,636 syncs after 45 s, and no answer was wrong. The worst 5 s had 36.
 
 **Tests.** `deep-overload-finishes-no-sync`, and those in `intake.rs`, `admission_control.rs` and `retry_slots.rs`.
 
-**Cost.** An overloaded edge closes more new connections before it can tell an operator's from a phone's. Syncs on connections that stay open, as behind some proxies, are not paced. The top rate was not measured again.
+**Cost.** An overloaded edge closes more new connections before it can tell an operator's from a phone's. Syncs on connections that stay open, as behind some proxies, are not paced. Three edges with a core each, offered 1,500 returns a second, finished 24,083 in 20 s, against 24,542 before. That is one run each, with the tool at its own limit.
