@@ -20,3 +20,5 @@ An edge also waits six times its own recent delay, up to 6 s, before it copies a
 **Test.** `scripts/stand_ins.rs`: 60 edges with turns of 700 ms heal a split. They sent 7,314 copies of 60 batches, and still carried 400 after 40 s. With named ledgers they sent 120, and carried none after 22 s.
 
 **Cost.** A few bytes in a resting message. At an edge with delays over 75 ms, a silent stand-in holds totals up for longer.
+
+**Still open.** Those runs were made before totals carried their shares. In one run with shares, on a busy machine, the same load stalled from the start of the split. About 30% of the edges' CPU was in `Tree::total_of` and lookups in B-trees, probably under `Tree::explain`.
