@@ -384,11 +384,6 @@ impl Message {
         }
     }
 
-    /// Whether its totals answer digests, as no round or return needs.
-    pub fn is_comparison(&self) -> bool {
-        matches!(self, Self::Totals(_) | Self::Counted(..) | Self::Answer(_))
-    }
-
     /// Whether it may pass between edges of different eras. A parcel is judged once it is whole.
     pub fn is_timeless(&self) -> bool {
         matches!(self, Self::WantCharter | Self::Charter(_) | Self::Piece(_) | Self::Arrived(_))

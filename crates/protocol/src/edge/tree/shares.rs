@@ -8,7 +8,7 @@
 //! Invariant: a share is a total that has passed the barrier, like any other. So it can double nothing.
 //!
 //! Cost: up to 12 MB of memory, and no disk. To hold every share would be to hold a vector for each
-//! ledger, which the tree is there to avoid. So a long report or answer to a carrier has none.
+//! ledger, which the tree is there to avoid. So a long message has none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,9 +17,9 @@ use driftwood_flow::Combine;
 use super::{ClosedSlots, Entries, Evidence, Node, Slot, Tree};
 use crate::{LedgerId, Storage};
 
-/// In a message of a kind that every round or return sends.
-const FREQUENT_CELLS_MAX: usize = 256;
-const FREQUENT_SHARES_MAX: usize = 1024;
+/// A comparison of whole vectors would otherwise cost a share for each cell and ledger.
+const MESSAGE_CELLS_MAX: usize = 256;
+const MESSAGE_SHARES_MAX: usize = 1024;
 /// An edge remembers at least this many of the latest, and at most twice as many.
 const KEPT_MAX: usize = 1 << 17;
 
@@ -66,8 +66,8 @@ impl Shares {
 
 impl Tree {
     /// What must go with a message that has these `totals`.
-    pub fn explain(&mut self, totals: &[(Node, &Entries)], is_frequent: bool) -> Explanation {
-        let shares = self.shares_of(totals, is_frequent).unwrap_or_default();
+    pub fn explain(&mut self, totals: &[(Node, &Entries)]) -> Explanation {
+        let shares = self.shares_of(totals).unwrap_or_default();
         Explanation {
             evidence: self.evidence_for(totals.iter().copied()),
             shares: self.pack(shares),
@@ -75,10 +75,10 @@ impl Tree {
     }
 
     /// `None` if there are too many.
-    fn shares_of(&mut self, totals: &[(Node, &Entries)], is_frequent: bool) -> Option<ByNode> {
+    fn shares_of(&mut self, totals: &[(Node, &Entries)]) -> Option<ByNode> {
         let mut shares = BTreeMap::new();
         for &(above, entries) in totals.iter().filter(|(node, _)| node.level() > 0) {
-            if is_frequent && entries.capacity() > FREQUENT_CELLS_MAX {
+            if entries.capacity() > MESSAGE_CELLS_MAX {
                 return None;
             }
             let is_sent = |node: &Node| totals.iter().any(|it| it.0 == *node);
@@ -92,7 +92,7 @@ impl Tree {
                 let heard = self.shares.at(slot).filter(|it| self.shape.is_under(it.0, above));
                 let known = held.chain(heard).filter(|&(_, total)| total > 0);
                 shares.extend(known.map(|(node, total)| ((node, slot), total)));
-                if is_frequent && shares.len() > FREQUENT_SHARES_MAX {
+                if shares.len() > MESSAGE_SHARES_MAX {
                     return None;
                 }
             }

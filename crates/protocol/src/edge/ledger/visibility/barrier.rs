@@ -343,9 +343,7 @@ impl Ledgers {
         let bare = Vec::from_iter(bare.filter(|(_, book)| !self.cannot_copy(book, io)));
         let Barrier { exposed, places, receivers, next_place, .. } = &mut self.barrier;
         let (now, piece_bytes) = (io.now, self.tuning.piece_bytes);
-        let explain = |to, message: &Message| {
-            tree.explain(&message.totals(to, &tree.shape), !message.is_comparison())
-        };
+        let explain = |to, message: &Message| tree.explain(&message.totals(to, &tree.shape));
         io.links.release(*next_place, now, explain, |links, to, message, place, waited_ms| {
             let counted = bare.iter().filter(|(from, _)| *from <= place);
             let is_serving = links.is_serving(to, now);
