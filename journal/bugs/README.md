@@ -41,6 +41,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Damage to a phone's record, or to the head of its database, locked its folder](damaged-record-locked-the-folder.md)
 - [A flipped bit in the storage version locked the folder, with its unsent writes](damaged-storage-version.md)
 - [A damaged record of safe totals was read as an empty one](damaged-withheld-totals.md)
+- [A deep overload finished no sync](deep-overload.md)
 - [A phone whose uploads were delayed stopped downloading](delayed-phone-downloads-nothing.md)
 - [A wiped edge answered without a safe count that it had carried to a distant keeper](distant-keeper.md)
 - [Doubt reached beyond the last add that a lost total hides](doubt-beyond-the-hidden.md)
@@ -118,6 +119,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An old page, or a redo log without its end, was served as whole](old-parts-served-as-whole.md)
 - [An older row came back until the write that removed it arrived](older-row-comes-back.md)
 - [One bad sector could take both copies of a phone's record](one-sector-took-both-records.md)
+- [One slow edge stopped the lists of all the others](one-slow-edge.md)
 - [Damage to a page's header hid rows from a running replica](page-header-hides-rows.md)
 - [A phone with a right clock went back days](phone-goes-back-days.md)
 - [A phone's pages give a key twice](phones-pages-give-a-key-twice.md)
@@ -171,6 +173,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A list was called current though its counts were over five seconds old](stale-lists-called-current.md)
 - [A wiped edge believed a mate's stale note, and listed a safely deleted row](stale-note-of-an-absence.md)
 - [A game that was rolled back could leave its record's second copy stale](stale-spare-after-a-rollback.md)
+- [A large cluster stalled after a split](stall-after-a-split.md)
 - [Stalled edge closes today on a lapsed vote](stalled-edge-closes-today-on-a-lapsed-vote.md)
 - [Strangers' headers, and four phones' stalled uploads, took everybody's room](stalled-senders-took-the-room.md)
 - [The length of a stamp told a writer the total](stamp-length.md)

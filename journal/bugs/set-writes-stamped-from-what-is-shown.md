@@ -25,4 +25,4 @@ A device stores the lengths that it forgets, apart from what it shows (`download
 **What is left.** A device does not keep lengths that it loses to a damaged download, or that an earlier release has already forgotten. Of an erased slice it keeps none for keys that the new token may not write, since the slice must leave the folder.
 If it gets the old claims back, and writes such a key before it syncs, it writes as one that never saw the key. An edge that reaches no keeper of a phone's ledger does not show that phone's batch, and does not write on from it.
 
-**Wrong guess,** found by an independent check of the fix. That lengths are cheap enough to keep for every set. To unsubscribe from a large one that no device may write then needed room (`unsubscribing-from-a-set-needs-room`).
+**Wrong guess,** found by an independent check of the fix. That lengths are cheap enough to keep for every set. To unsubscribe from a large one that the phone may not write then needed room (`unsubscribing-from-a-set-needs-room`).

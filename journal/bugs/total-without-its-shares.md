@@ -23,12 +23,14 @@ The scripts of contested totals now drop the shares, so that they still meet a t
 
 ## Cost
 
-Up to 1,024 numbers in a short report, up to 12 MB of memory, and an answer to a read token or to an edge that is catching up is two or three times as long. These are bounds and estimates, not measurements.
+Up to 1,024 numbers in a short message, and up to 12 MB of memory. These are bounds and estimates, not measurements.
+
+We first left comparisons without that bound, as rare. In a split they are not, and 200 edges then [stalled](stall-after-a-split.md).
 
 ## What is left
 
 Adds can still be hidden until a split heals, though never for good, where a total came without its shares or they are forgotten:
 
-- It came in a report, or an answer to a carrier, of over 256 cells or 1,024 shares. Reports of the parts leave at about the same time, so after one split that is about a round's adds. It is more if an edge changes sides.
+- It came in a message of over 256 cells or 1,024 shares. Reports of the parts leave at about the same time, so after one split that is about a round's adds. It is more if an edge changes sides.
 - Its edge restarted before it had passed them on, or has since heard 131,072 others.
 - Its cell was contested, or its sender is of an earlier release.

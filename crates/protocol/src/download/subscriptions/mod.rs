@@ -164,18 +164,13 @@ impl Subscriptions {
 
     /// Removes `relation` from `disk`. A holder cannot forget, so open the rest again.
     ///
-    /// It keeps the lengths in the sets that `role`, or a later role of a device, may write.
+    /// It keeps the lengths in the sets that `role` may write.
     pub fn unsubscribe(mut self, disk: &mut dyn Storage, relation: RelationId, role: &str) {
         if let Some(subscription) = self.each.remove(&relation) {
             let mut levels = subscription.levels(disk, &self.holder);
             subscription.erase(disk);
             let apps: [&App; 2] = [self.holder.app(), self.followed()];
-            let of_devices = apps.iter().flat_map(|app| app.device_grants());
-            let of_devices = Vec::from_iter(of_devices.map(|grant| grant.relation));
-            levels.retain(|(set, _), _| {
-                of_devices.contains(set)
-                    || apps.iter().any(|app| app.may_write(role, *set).is_some())
-            });
+            levels.retain(|(set, _), _| apps.iter().any(|app| app.may_write(role, *set).is_some()));
             set_lengths::keep(disk, apps, &levels);
         }
     }
