@@ -12,9 +12,11 @@ pub const COMMITS: [&str; 2] = ["2c0f1acd", "b61d631c"];
 /// The fault cases that run one.
 pub const CASES: &[&str] = &[
     "backup-after-an-upgrade-is-called-damaged",
+    "late-machine-of-the-last-release-evicts-a-live-edge",
     "old-folders-download-still-takes-the-room-of-writes",
     "old-game-is-current-with-other-rows-on-a-closed-day",
     "page-from-before-the-upgrade-turns-the-check-off",
+    "phone-learns-no-edges-after-a-restore-and-a-rollback",
     "rollback-drops-webhook-events",
     "status-shows-one-build-for-two-releases",
     "upgrade-serves-a-damaged-log-as-whole",

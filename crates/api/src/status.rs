@@ -20,8 +20,11 @@ pub struct Health {
 /// Where a device may sync.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct EdgeList {
-    /// Grows whenever an edge comes, goes or moves. A sync's reply has it too, as `Edges-Revision`.
+    /// Grows whenever an edge comes, goes or moves. A restore may set it back.
     pub revision: u64,
+    /// The number of the cluster's last restore, or 0. A sync's reply has the sum of the two, as `Edges-Revision`.
+    #[serde(default)]
+    pub restoration: u64,
     /// The URLs of some edges that serve, drawn at random.
     pub serving: Vec<String>,
     /// The URLs of the latest edges to have retired.

@@ -91,7 +91,7 @@ impl Change {
             suspects: Mutex::default(),
         };
         change.spinner.enable_steady_tick(Duration::from_millis(100));
-        if change.hear_some()? {
+        if change.hear_some()? || change.hear_by_spare_key()? {
             return Ok(change);
         }
         let edges = Vec::from_iter(change.charter.layout.edges());
@@ -103,6 +103,24 @@ impl Change {
             "every edge refuses this folder's keys; use the folder from which they were last rotated"
         );
         Ok(change)
+    }
+
+    /// As [`Self::hear_some`], if edges refuse the folder's token key. The folder so learns that it was dropped.
+    fn hear_by_spare_key(&mut self) -> Result<bool> {
+        let is_refused = self.charter.layout.edges().any(|edge| self.mismatch(edge).is_some());
+        let Some(spare) = self.folder.spare_administrator().filter(|_| is_refused) else {
+            return Ok(false);
+        };
+        self.profile = spare;
+        let has_heard = self.hear_some()?;
+        self.profile = self.folder.administrator()?;
+        if self.folder.needs_spare_token_key() {
+            self.say(
+                "An edge remembers that authority/token.key was dropped after the backup, so its \
+                 tokens are refused. Run `driftwood rotate token-key`, and mint them anew.",
+            );
+        }
+        Ok(has_heard)
     }
 
     /// `restore --all` names itself in `cluster.toml`, and an edge that started from that file

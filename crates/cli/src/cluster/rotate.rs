@@ -89,10 +89,12 @@ fn drop_token_keys(change: &mut Change) -> Result<String> {
     check_has_ended(change, Rotation::TokenKey, "token-key")?;
     let (key, mut dropped) = (change.folder.token_key()?, 0);
     hear_any(change)?;
-    ensure!(change.charter.keys.token_keys().next() == Some(&key), LATER_KEY);
+    let spare = change.folder.spare_token_key();
+    let is_in_use = |it: &&str| Some(*it) != spare.as_deref();
+    ensure!(change.charter.keys.token_keys().find(is_in_use) == Some(&key), LATER_KEY);
     decide(change, |charter| dropped = charter.keys.drop_token_keys_before(&key))?;
     tell_all(change, |_, _| Ok(None))?;
-    ensure!(change.charter.keys.token_keys().eq([&*key]), LATER_KEY);
+    ensure!(change.charter.keys.token_keys().filter(is_in_use).eq([&*key]), LATER_KEY);
     Ok(match dropped {
         0 => "No old key was left: only authority/token.key signs good tokens. If that one has \
               leaked, run this without --finish first."

@@ -52,9 +52,19 @@ pub struct Options {
 
 pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
     let (mut folder, began_ms, began) = (site.folder()?, now_ms(), Instant::now());
-    let profile = folder.administrator()?;
+    let updated_folder =
+        || Change::open(&change::Options::of(site.cluster.clone())).map(|it| it.folder);
+    let mut profile = folder.administrator()?;
     let mut client = Client::starting_at(&profile, 0)?;
-    let charter = client.charter()?;
+    let charter = match client.charter() {
+        Err(driftwood_client::Error::Refused { .. }) if folder.spare_token_key().is_some() => {
+            folder = updated_folder()?;
+            profile = folder.administrator()?;
+            client = Client::starting_at(&profile, 0)?;
+            client.charter()?
+        }
+        charter => charter?,
+    };
     let survey = survey::take(&profile, &ProgressBar::hidden())?;
     // A survey that no edge has answered knows of no ledger, and so finds none wanting.
     ensure!(
@@ -86,7 +96,7 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
 
     if charter.restoration < folder.file().charter().restoration {
         // That takes a restore on which no edge runs out of the folder, or says why it cannot.
-        folder = Change::open(&change::Options::of(site.cluster.clone()))?.folder;
+        folder = updated_folder()?;
     }
     folder.record(
         &folder

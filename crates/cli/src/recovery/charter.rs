@@ -86,10 +86,7 @@ pub fn begin_anew(
         (Rotation::SealKey, "seal key"),
         (Rotation::Authority, "CA"),
     ];
-    // An edge may remember that the token key was dropped after the backup.
-    lacking.retain(|&(rotation, _)| {
-        !folder.has_present_key(rotation, charter) || may_replace && rotation == Rotation::TokenKey
-    });
+    lacking.retain(|&(rotation, _)| !folder.has_present_key(rotation, charter));
     ensure!(
         lacking.is_empty() || may_replace,
         "the cluster's folder is from before a rotation, and lacks the backup's {}. Use a later copy \
@@ -100,13 +97,22 @@ pub fn begin_anew(
     // Nothing that follows goes into cluster.toml yet: the old cluster may live on.
     folder.go_back_to(charter)?;
     charter.restoration = restoration;
+    renew_keys(folder, charter, &Vec::from_iter(lacking.iter().map(|&(rotation, _)| rotation)))
+}
+
+/// `charter` with what only the data folders get. The cluster's folder hears of that from the restored
+/// edges, so it has none of it to pass on if the restore is thrown away.
+pub fn for_data_folders(folder: &ClusterFolder, mut charter: Charter) -> Result<Charter> {
     // These get no data folder, and so have nothing left to hand over.
     for edge in Vec::from_iter(charter.layout.handing_over()) {
         charter.amend(&charter.layout.releasing(edge).into());
     }
     let retired = (0..charter.layout.edge_count()).map(EdgeId);
     charter.keys.expelled.extend(retired.filter(|&edge| charter.layout.is_retired(edge)));
-    renew_keys(folder, charter, &Vec::from_iter(lacking.iter().map(|&(rotation, _)| rotation)))
+    charter.add_token_key(&folder.make_spare_token_key(charter.restoration)?);
+    let endorsement = folder.endorse_charter(&charter)?;
+    charter.endorsements.merge(&endorsement.into());
+    Ok(charter)
 }
 
 /// Makes the keys that are `lacking`, and the certificates that could not link. Says whether there were any.

@@ -16,7 +16,9 @@ use tempfile::TempDir;
 
 use super::{
     Site,
-    charter::{begin_anew, known_keys, next_restoration, restored_charter, seating},
+    charter::{
+        begin_anew, for_data_folders, known_keys, next_restoration, restored_charter, seating,
+    },
     manifest::{Manifest, Snapshot},
 };
 use crate::{answer::Answer, operator::status::survey, text::counted};
@@ -50,7 +52,9 @@ struct Plan {
     /// The manifest's `began_ms`.
     backup_ms: u64,
     is_of_all: bool,
-    /// What goes into the data folders, and into `cluster.toml`.
+    /// What goes into `cluster.toml`.
+    since: Charter,
+    /// What goes into the data folders.
     charter: Charter,
     has_new_keys: bool,
 }
@@ -125,12 +129,14 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
     let plan = match earlier {
         Some(plan) => plan,
         None => {
-            let mut charter = restored_charter(&folder, &manifest, &vetted);
+            let mut since = restored_charter(&folder, &manifest, &vetted);
             let has_new_keys = *all && {
                 let restoration = next_restoration(&folder, &manifest, backup);
-                begin_anew(&mut folder, &mut charter, restoration, *new_keys)?
+                begin_anew(&mut folder, &mut since, restoration, *new_keys)?
             };
-            Plan { backup_ms: manifest.began_ms, is_of_all: *all, charter, has_new_keys }
+            let charter =
+                if *all { for_data_folders(&folder, since.clone())? } else { since.clone() };
+            Plan { backup_ms: manifest.began_ms, is_of_all: *all, since, charter, has_new_keys }
         }
     };
     // A plan is saved as JSON, which has neither of these.
@@ -151,7 +157,7 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         restore(&scratch, &manifest, seat, &salvage, &mut tables, &plan, target)?;
     }
     if *all {
-        folder.record(&plan.charter)?;
+        folder.record(&plan.since)?;
         folder.found()?;
     }
     targets.iter().try_for_each(|target| fs::remove_file(target.join(Plan::FILE_NAME)))?;

@@ -392,6 +392,9 @@ fn a_folder_from_before_every_rotation_restores_the_cluster_only_with_new_keys()
     desk.counts(5);
     assert!(is_refused(client(&Profile { token: dropped, ..desk.profile() }, 0).schema()));
     desk.run("rotate seal-key");
+    // The restore's spare key is a later one than the folder's.
+    desk.run("rotate token-key --finish");
+    desk.counts(5);
 }
 
 #[test]
@@ -408,8 +411,11 @@ fn a_key_that_was_dropped_after_the_backup_stays_so_and_a_new_one_commands_the_r
     drop(cluster);
 
     desk.shell("rm -r driftwood-cluster && cp -r kept driftwood-cluster");
-    desk.run("restore saved --all --new-keys");
-    let _restored = desk.up(3);
+    desk.run("restore saved --all");
+    let _restored = [0, 1, 2].map(|seat| desk.serve("driftwood-cluster", seat));
+    eventually(|| (0..3).all(|seat| is_refused(client(&dropped, seat).schema())));
+    desk.run("rotate token-key");
+    desk.run("status --wait 60");
     desk.counts(5);
     assert!((0..3).all(|seat| is_refused(client(&dropped, seat).schema())));
     assert_says(&desk.run("revoke phone-1"), "at 3 edges");

@@ -78,7 +78,7 @@ impl Edges {
 
     /// Whether it should ask an edge that names `revision` for its list.
     pub(super) fn is_older_than(&self, revision: u64) -> bool {
-        self.learned.as_ref().is_some_and(|learned| learned.revision < revision)
+        self.learned.as_ref().is_some_and(|learned| learned.is_older_than(revision))
     }
 
     pub(super) fn learn(&mut self, learned: Neighbourhood) {

@@ -13,6 +13,8 @@ const KEY: &[u8] = b"\xffedges";
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Neighbourhood {
     pub revision: u64,
+    #[serde(default)]
+    pub restoration: u64,
     pub serving: Vec<String>,
     pub retired: Vec<String>,
 }
@@ -22,7 +24,24 @@ impl Neighbourhood {
         disk.get(KEY).and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default()
     }
 
+    /// An edge names the sum of its revision and its restore, but one of an earlier release only the first.
+    pub(super) fn is_older_than(&self, named: u64) -> bool {
+        self.revision < named.checked_sub(self.restoration).unwrap_or(named)
+    }
+
     pub(super) fn save(&self, disk: &mut dyn Storage) {
         disk.put(KEY, &serde_json::to_vec(self).expect("it is plain data"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_revision_is_news_whether_or_not_the_edge_adds_its_restore() {
+        let learned = Neighbourhood { revision: 2, restoration: 1000, ..Neighbourhood::default() };
+        assert!([3, 1003, 2000].iter().all(|&named| learned.is_older_than(named)));
+        assert!(![0, 2, 1001, 1002].iter().any(|&named| learned.is_older_than(named)));
     }
 }

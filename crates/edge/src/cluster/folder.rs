@@ -152,12 +152,16 @@ impl ClusterFolder {
 
     /// A profile that may change the charter, for one command. Needs `authority/token.key`.
     pub fn administrator(&self) -> Result<Profile, ClusterError> {
-        self.profile(self.signer()?.mint(
-            "administrator",
-            ADMINISTRATOR_ROLE,
-            0,
-            ADMINISTRATOR_LIFETIME,
-        ))
+        self.administrator_by(&self.signer()?)
+    }
+
+    /// The same by the [spare key](Self::make_spare_token_key), if the folder has one.
+    pub fn spare_administrator(&self) -> Option<Profile> {
+        self.administrator_by(&read_signer(self.present_spare_path()).ok()?).ok()
+    }
+
+    fn administrator_by(&self, signer: &TokenSigner) -> Result<Profile, ClusterError> {
+        self.profile(signer.mint("administrator", ADMINISTRATOR_ROLE, 0, ADMINISTRATOR_LIFETIME))
     }
 
     /// Whether `path` holds a cluster.
@@ -197,10 +201,10 @@ impl ClusterFolder {
 
     /// What mints tokens. Needs `authority/token.key`.
     pub fn signer(&self) -> Result<TokenSigner, ClusterError> {
-        let path = self.path.join(TOKEN_KEY);
-        let key = rcgen::KeyPair::from_pem(&read(&path)?).ok();
-        let signer = key.as_ref().and_then(TokenSigner::new);
-        signer.ok_or_else(|| ClusterError::Invalid(path, "expected an Ed25519 key in PEM".into()))
+        read_signer(match self.needs_spare_token_key() {
+            true => self.present_spare_path(),
+            false => self.path.join(TOKEN_KEY),
+        })
     }
 
     /// A profile for the bearer of `token`.
@@ -254,4 +258,10 @@ impl ClusterFolder {
             Err(_) => Ok(()),
         }
     }
+}
+
+fn read_signer(path: PathBuf) -> Result<TokenSigner, ClusterError> {
+    let key = rcgen::KeyPair::from_pem(&read(&path)?).ok();
+    let signer = key.as_ref().and_then(TokenSigner::new);
+    signer.ok_or_else(|| ClusterError::Invalid(path, "expected an Ed25519 key in PEM".into()))
 }

@@ -4,7 +4,7 @@
 //! cluster.toml     who is where, and the public key that checks tokens   every edge needs it
 //! ca.pem           the only certificate that edges and clients trust     every edge needs it
 //! edges/N/         cert.pem, key.pem, seal.key, standing                 only edge N needs it
-//! authority/       ca.key, token.key                                     no edge needs it
+//! authority/       ca.key, token.key, and a spare from each restore      no edge needs it
 //! operator.toml    a profile: URLs, the CA and an operator's token       no edge needs it
 //! data/N/          edge N's database, unless it is told another place
 //! ```

@@ -104,6 +104,34 @@ impl ClusterFolder {
         token::public_key(&read(&self.path().join(TOKEN_KEY))?)
     }
 
+    /// Makes the spare token key of a restore, and returns its public half. An edge may at any time
+    /// remember that `token.key` was dropped after the backup, and this one then commands the cluster.
+    pub fn make_spare_token_key(&self, restoration: u64) -> Result<String, ClusterError> {
+        let secret = token::generate_key();
+        write_secret(&self.spare_path(restoration), &secret)?;
+        token::public_key(&secret)
+    }
+
+    /// The public half of the spare key of the restore that `cluster.toml` names, if the folder has it.
+    pub fn spare_token_key(&self) -> Option<String> {
+        token::public_key(&read(&self.present_spare_path()).ok()?).ok()
+    }
+
+    /// Whether `cluster.toml` has dropped `token.key`, and not the spare.
+    pub fn needs_spare_token_key(&self) -> bool {
+        let is_good = |key: String| self.file().keys.token_keys().any(|it| it == key);
+        self.spare_token_key().is_some_and(is_good) && !self.token_key().is_ok_and(is_good)
+    }
+
+    pub(super) fn present_spare_path(&self) -> PathBuf {
+        self.spare_path(self.file().restoration.unwrap_or(0))
+    }
+
+    /// Each restore has its own, so one that is thrown away overwrites nothing.
+    fn spare_path(&self, restoration: u64) -> PathBuf {
+        self.path().join(format!("authority/spare-token-{restoration}.key"))
+    }
+
     /// Mints with `key` from now on, the operator's token first.
     pub fn switch_token_key(&self, key: &NewKey) -> Result<(), ClusterError> {
         write_secret(&self.path().join(TOKEN_KEY), &key.secret)?;

@@ -99,7 +99,9 @@ pub(super) async fn edges(State(service): Shared) -> Json<EdgeList> {
     retired.drain(..retired.len().saturating_sub(RETIRED_LISTED_MAX));
     serving.shuffle(&mut rand::rng());
     serving.truncate(SERVING_LISTED_MAX);
-    Json(EdgeList { revision: charter.revision(), serving, retired })
+    // Apart, since earlier releases leave the restore out of the revision, and the edges may roll back to one.
+    let restoration = charter.restoration;
+    Json(EdgeList { revision: charter.revision() - restoration, restoration, serving, retired })
 }
 
 async fn answer(

@@ -10,15 +10,15 @@ use std::cmp::Ordering;
 
 use driftwood_lattice::Lattice;
 
-use super::Charter;
+use super::{Charter, Revocations};
 
 impl Lattice for Charter {
     fn merge(&mut self, other: &Self) -> bool {
         match self.restoration.cmp(&other.restoration) {
             Ordering::Equal => self.amend(other),
-            Ordering::Greater => self.amend(&other.lasting()),
+            Ordering::Greater => self.amend(&other.lasting_trust()),
             Ordering::Less => {
-                let lasting = self.lasting();
+                let lasting = self.lasting_trust();
                 self.clone_from(other);
                 self.amend(&lasting);
                 true
@@ -28,11 +28,16 @@ impl Lattice for Charter {
 }
 
 impl Charter {
-    /// The parts that no restore undoes.
+    /// The parts that no restore undoes. A readmission is undone, or it could outrank a later revocation.
     pub fn lasting(&self) -> Self {
+        Self { revoked: self.revoked.refusals(), ..self.lasting_trust() }
+    }
+
+    /// Those of them that only grow with the charter, as a merge needs. A readmission shrinks the refusals.
+    fn lasting_trust(&self) -> Self {
         Self {
             keys: self.keys.lasting(),
-            revoked: self.revoked.clone(),
+            revoked: Revocations::default().with_floor(self.revoked.floor_s()),
             endorsements: self.endorsements.lasting(),
             ..Self::default()
         }
@@ -84,7 +89,8 @@ mod tests {
 
     #[test]
     fn a_charter_from_before_a_restore_gives_only_its_refusals_and_they_spread() {
-        let merged = undone().joined(&restored());
+        let mut merged = undone().joined(&restored());
+        merged.amend(&undone().lasting());
         let heard = restored().joined(&restored().vet(&merged, |it| it.proof == it.subject));
         assert_eq!(heard, merged);
         assert_eq!(heard.era(), restored().era());
@@ -93,6 +99,16 @@ mod tests {
         assert!(heard.keys.token_keys().eq(["second"]) && heard.revoked.contains("thief"));
         let again = Charter { restoration: 2_000_000, ..undone() };
         laws::check(&[backed_up(), undone(), restored(), again]).unwrap();
+    }
+
+    #[test]
+    fn a_readmission_from_before_a_restore_lifts_no_later_revocation() {
+        let (mut readmitted, mut revoked) = (undone(), restored());
+        readmitted.revoked.readmit("thief");
+        revoked.revoked.revoke("thief", 90);
+        revoked.amend(&readmitted.lasting());
+        assert!(revoked.joined(&readmitted).revoked.contains("thief"));
+        laws::check(&[undone(), readmitted, restored(), revoked]).unwrap();
     }
 
     #[test]

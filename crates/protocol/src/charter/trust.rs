@@ -186,6 +186,13 @@ impl Revocations {
         Self { subjects: self.subjects.clone(), floor_s }
     }
 
+    /// Without the subjects that were let back in.
+    pub(super) fn refusals(&self) -> Self {
+        let mut refusals = self.clone();
+        refusals.subjects.retain(|subject, _| self.contains(subject));
+        refusals
+    }
+
     /// Whether the tokens of `subject` are refused.
     pub fn contains(&self, subject: &str) -> bool {
         self.subjects.get(subject).is_some_and(|(_, turns)| turns % 2 == 1)
