@@ -13,3 +13,5 @@ The level was only in its edge's overlay, which is not gossiped because a bound 
 It passes the barrier like any total. The test is `a_safe_delete_from_a_set_reaches_its_whole_side_in_five_seconds`.
 
 The cost is nothing without such a write. With one, each link of the side carries a small message in each round until the split heals, and an edge rewrites its root whenever a level is news. An earlier release ignores the message.
+
+An edge that restarts hears only 256 levels a round, and calls itself current meanwhile, as an independent check of the fix showed: `restarted-edge-is-current-without-safe-deletes-on-its-side`.

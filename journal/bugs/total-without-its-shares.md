@@ -34,3 +34,5 @@ Adds can still be hidden until a split heals, though never for good, where a tot
 - It came in a message of over 256 cells or 1,024 shares. Reports of the parts leave at about the same time, so after one split that is about a round's adds. It is more if an edge changes sides.
 - Its edge restarted before it had passed them on, or has since heard 131,072 others.
 - Its cell was contested, or its sender is of an earlier release.
+
+An independent check of the fix showed the first two: `wide-batch-brings-a-total-without-its-shares` and `restart-forgets-the-shares-of-a-total`.
