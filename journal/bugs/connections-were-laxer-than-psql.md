@@ -15,3 +15,5 @@ A self-signed certificate that is among the roots is now taken. Otherwise, readi
 **Tests.** The cases `export-trusts-a-server-that-psql-refuses` and `export-shows-the-password`, and `both_kinds_of_connection_trust_the_servers_that_psql_trusts`.
 
 **Cost.** Settings that were ignored now apply. A `/` in a password must be encoded, as for `psql`.
+
+**An independent check of the fix** showed that a revocation list of version 1, which was ignored, now cannot be read (`export-stops-at-a-crl-that-psql-takes`). That is open.

@@ -17,3 +17,5 @@ The cause was the same throughout: something that was read once, or from one edg
 **Wrong guess:** that a spare should drop `--reset` as soon as it stands by. After a restore, the follower that holds the lease may be the one that is stuck.
 
 **Cost.** A table that fits nowhere takes one short session for each edge before the follower ends. A connector that is pointed at a standby by mistake says so and waits, where it used to end.
+
+**An independent check of the fix** showed that an exporter believed one random edge that the file exports nothing (`export-ends-at-an-edge-with-the-old-file`). It now asks the others. A spare with `--reset` still forgets an unfinished first copy (`spare-with-reset-forgets-a-first-copy`), which is open.

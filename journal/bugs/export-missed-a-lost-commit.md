@@ -23,3 +23,5 @@ Numbers still rise, so no message changed, and either side may be of `2c0f1acd`.
 **Tests.** The cases `export-misses-a-lost-commit` and `export-loses-counts-despite-a-synchronous-standby`, `a_lost_commit_is_noticed_though_later_commits_from_other_edges_have_followed_it`, and `an_edge_names_a_commit_that_has_all_that_it_has_dropped`.
 
 **Cost.** One small table, and four more statements in a round. A lost commit passes for a kept one by a chance of 2^-28 for each series that spans it.
+
+**An independent check of the fix** showed that a spare under another role lacks a grant on the new table (`spare-exporter-is-denied-the-new-table`). That is open.

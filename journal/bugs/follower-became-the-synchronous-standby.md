@@ -24,3 +24,5 @@ and `the_slot_moves_on_though_the_stream_has_no_position_by_which_it_could_be_a_
 
 **Cost.** About 350 lines of our own in place of a library. Once in 10 s, the stream is a candidate for as long as PostgreSQL takes between the two reports.
 By our reading, a real standby's reply in just that moment releases its commits only with the next reply, which any later commit brings.
+
+**An independent check of the fix** showed that the report did vouch for something: that a commit was applied (`follower-releases-commits-that-no-standby-has-applied`). It now has no such position.

@@ -15,3 +15,5 @@ A device never merges diverged states, so it keeps its list, and is told that it
 **Tests.** `one-slow-edge-stops-every-list`, `slowness-ends-streams`, `an_edge_that_hears_of_edits_and_cannot_get_them_gives_a_list_that_is_not_current`, and `a_keeper_refuses_reads_while_it_cannot_keep_up_but_not_while_it_is_cut_off`.
 
 **Cost.** Behind a slow link, a reader that ignores `current` gets old rows where it got a refusal. An open stream does not say that it is late, just as in a partition.
+
+**An independent check of the fix** showed that our own programs were such readers. `follow` now asks another edge (`follower-compares-with-an-edge-that-is-behind`), and `read` and `export` say that the rows may not be current (`export-prints-old-rows-behind-a-slow-link`).

@@ -22,3 +22,4 @@ The lead has a new record. One that an earlier release has stored is dropped, si
 The game has read the same times in both, so it keeps the correction until it syncs.
 
 **Wrong guess,** found by an independent check of the fix. That a fall of over an hour means a clock put right (`fast-clock-loses-its-correction-after-a-small-step`). It now takes half a day.
+A second check showed that half a day from midnight missed a fall of 33 hours (`clock-put-right-in-the-afternoon-keeps-its-correction`). So the device stores the latest hour, and not the day.

@@ -21,4 +21,7 @@ An edge also waits six times its own recent delay, up to 6 s, before it copies a
 
 **Cost.** A few bytes in a resting message. At an edge with delays over 75 ms, a silent stand-in holds totals up for longer.
 
-**Still open.** Those runs were made before totals carried their shares. In one run with shares, on a busy machine, the same load stalled from the start of the split. About 30% of the edges' CPU was in `Tree::total_of` and lookups in B-trees, probably under `Tree::explain`.
+**A second stall.** Those runs were made before totals carried their shares. With shares, the same load finished one sync between 35 and 170 s, and gave 544 wrong answers. About 30% of the edges' CPU went to the shares of comparisons, which had no bound.
+With that bound, one run went on through the split, paused for 15 s when it healed, and had finished 418 syncs by 105 s, with no wrong answer.
+
+**Still open.** Two runs ended during the history before the load, on 30 s of silence. The machine was busy, and we have not traced them. We have not run 1,000 edges.

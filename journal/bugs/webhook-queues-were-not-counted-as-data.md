@@ -16,3 +16,5 @@ A rolled-back edge reports only its count, so `status` compares counts there. Eq
 **Tests.** The cases `retire-drops-webhook-events` and `rollback-drops-webhook-events`, and `replace_and_status_succeed_only_once_a_new_disk_has_every_event`.
 
 **Cost.** Those commands take as long as the copy, which is some seconds for 100,000 events. They do not end while a sender's queue cannot be opened.
+
+**An independent check of the fix** showed that a sender's note outlives a split (`status-is-well-while-one-sender-has-the-only-events`). That is open.

@@ -33,6 +33,7 @@ pub struct Client {
     may_move: bool,
     pub(crate) patience: Duration,
     pub(crate) insists_on_safe: bool,
+    pub(crate) insists_on_current: bool,
     pub(crate) endpoint: Endpoint,
     pub(crate) tokens: Tokens,
 }
@@ -59,6 +60,7 @@ impl Client {
             may_move: false,
             patience: Duration::from_secs(30),
             insists_on_safe: false,
+            insists_on_current: false,
             tokens: Tokens::default(),
         })
     }
@@ -72,6 +74,11 @@ impl Client {
     /// that an edge waits. A cut-off edge then takes that long to say `Saved`.
     pub fn insisting_on_safe(self) -> Self {
         Self { insists_on_safe: true, ..self }
+    }
+
+    /// Takes a page that is not current for a refusal, and so asks another edge.
+    pub fn insisting_on_current(self) -> Self {
+        Self { insists_on_current: true, ..self }
     }
 
     /// Has reads start at or above a read token that came from elsewhere.

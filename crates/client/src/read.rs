@@ -20,7 +20,13 @@ impl Client {
     pub fn read(&mut self, request: &ReadRequest) -> Result<Page, Error> {
         let page: Page = self.retrying(|client| {
             let token = client.tokens.for_read(&client.endpoint)?;
-            client.endpoint.post("/v1/read", &ReadRequest { token, ..request.clone() })
+            let page: Page =
+                client.endpoint.post("/v1/read", &ReadRequest { token, ..request.clone() })?;
+            if client.insists_on_current && !page.current {
+                let message = "this edge may lack recent writes; try again, or at another".into();
+                return Err(Error::Refused { code: ErrorCode::CatchingUp, message });
+            }
+            Ok(page)
         })?;
         self.tokens.replace(&self.endpoint, page.token.clone());
         Ok(page)

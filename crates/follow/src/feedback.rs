@@ -38,9 +38,10 @@ pub async fn report(mut outgoing: Outgoing, confirmed: &AtomicU64) -> Result<Inf
     }
 }
 
-fn status_update(applied: u64, flushed: u64) -> Bytes {
+fn status_update(written: u64, flushed: u64) -> Bytes {
     let clock = (SystemTime::UNIX_EPOCH + POSTGRES_EPOCH).elapsed().unwrap_or_default();
-    let (written, wants_reply) = (applied, false);
+    // A position here would release commits that wait for a standby to apply them.
+    let (applied, wants_reply) = (NO_POSITION, false);
     let mut message = BytesMut::from("r");
     for number in [written, flushed, applied, clock.as_micros() as u64] {
         message.put_u64(number);

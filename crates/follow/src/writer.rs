@@ -66,7 +66,7 @@ impl Writer {
                 outcome => outcome.and_then(|()| lease.log(&write))?,
             }
         }
-        let (progress, keys, batch) = Default::default();
+        let (client, (progress, keys, batch)) = (client.insisting_on_current(), Default::default());
         Ok(Self { lease, progress, client, keys, next_number, batch, batch_bytes: 0 })
     }
 

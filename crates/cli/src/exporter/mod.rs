@@ -99,9 +99,8 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
             source => break source?,
         }
     };
-    let has_exports = |sql: &String| App::from_sql(sql).map_or(true, |app| app.has_exports());
     anyhow::ensure!(
-        source.files.iter().any(has_exports),
+        has_exports(&source),
         "this application exports nothing; declare a tally WITH (export = 'only') or 'also'"
     );
     let to = options.to.as_deref().context("give a name, or --to")?;
@@ -149,16 +148,23 @@ fn first_source(connection: &Connection) -> Result<ExportSource> {
     // In another order each time, since a client gives up after a few silent edges.
     let mut seats = Vec::from_iter(profile.seats());
     seats.shuffle(&mut rand::rng());
+    let mut without_exports = None;
     for seat in seats {
         match Client::starting_at(&profile, seat)?
             .with_patience(connection.patience)
             .export_source()
         {
             Err(Error::Refused { code: ErrorCode::NotFound, .. }) => {}
+            // That edge may have missed the file.
+            Ok(source) if !has_exports(&source) => without_exports = Some(source),
             answer => return Ok(answer?),
         }
     }
-    anyhow::bail!("the edges run a release that has no export; upgrade them")
+    without_exports.context("the edges run a release that has no export; upgrade them")
+}
+
+fn has_exports(source: &ExportSource) -> bool {
+    source.files.iter().any(|sql| App::from_sql(sql).map_or(true, |app| app.has_exports()))
 }
 
 impl Exporter<'_> {

@@ -63,10 +63,11 @@ pub fn run(
         let is_passed_over = |page: &Page| page.rows.is_empty() && page.next.is_some();
         let page = client.pages(request).find(|page| !page.as_ref().is_ok_and(is_passed_over));
         let page = page.expect("the last page has no next")?;
+        warn_unless_current(&page);
         return Answer::new(page_text(&relation, &page), json!(page)).print(as_json);
     }
     for page in client.pages(request) {
-        let rows = page?.rows;
+        let rows = page.inspect(warn_unless_current)?.rows;
         if as_json {
             rows.into_iter().try_for_each(|row| Answer::new("", row.into()).print_item(true))?;
         } else {
@@ -74,6 +75,16 @@ pub fn run(
         }
     }
     Ok(())
+}
+
+/// Says once that the edge cannot vouch for what is printed.
+pub(super) fn warn_unless_current(page: &Page) {
+    static WARNING: std::sync::Once = std::sync::Once::new();
+    if !page.current && !page.stale {
+        WARNING.call_once(|| {
+            eprintln!("warning: these rows may not be current, since the edge is behind")
+        });
+    }
 }
 
 fn page_text(relation: &RelationSchema, page: &Page) -> String {

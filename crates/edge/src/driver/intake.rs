@@ -27,6 +27,8 @@ const INCREASE: f64 = 1.15;
 const DECREASE_MAX: f64 = 0.5;
 /// So syncs go on being measured, whatever else keeps the edge busy.
 const RATE_MIN_PER_S: f64 = 1.0;
+/// Fewer syncs in a period, far under the limit, were late for other work, and show nothing of the capacity.
+const CROWD_MIN: u32 = 3;
 const UNLIMITED_PER_S: f64 = 100_000.0;
 
 /// The core's thread measures, and the network's threads obey.
@@ -90,7 +92,8 @@ impl Period {
         let served_per_s = f64::from(self.syncs) / PERIOD.as_secs_f64();
         let mut calm_periods = length.div_duration_f64(PERIOD);
         let mut rate_per_s = self.rate_per_s;
-        if 2 * self.late_syncs > self.syncs {
+        let is_crowded = self.syncs >= CROWD_MIN || 2.0 * served_per_s >= rate_per_s;
+        if is_crowded && 2 * self.late_syncs > self.syncs {
             let least_per_s = DECREASE_MAX * self.served_per_s;
             rate_per_s = (DECREASE * served_per_s).max(least_per_s).min(DECREASE * rate_per_s);
             calm_periods -= 1.0;
@@ -138,7 +141,7 @@ mod tests {
             let now = arrived + 2 * SLOW_ANSWER;
             let intake = Intake::new(now);
             intake.note_answer(arrived, now);
-            intake.note_sync(Duration::from_millis(delay_ms), now);
+            (0..CROWD_MIN).for_each(|_| intake.note_sync(Duration::from_millis(delay_ms), now));
             assert_eq!(intake.gap(now) < intake.gap(now + PERIOD), is_limited);
         }
     }

@@ -39,8 +39,8 @@ pub(super) struct Clock {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Lead {
     days: i64,
-    /// The latest day that the clock has given since. If it gives an earlier one, it has been set.
-    latest_day: i64,
+    /// The latest time that the clock has given since, to the hour.
+    latest_s: i64,
 }
 
 impl Clock {
@@ -53,10 +53,9 @@ impl Clock {
 
     /// What becomes of the lead once the clock has given this time.
     fn lead_at(self, unix_s: i64) -> Option<Lead> {
-        let Lead { days, latest_day } = self.lead?;
-        let is_set_back = unix_s.saturating_add(ADJUSTMENT_S_MAX).div_euclid(DAY_S) < latest_day;
-        let latest_day = latest_day.max(unix_s.div_euclid(DAY_S));
-        (!is_set_back).then_some(Lead { days, latest_day })
+        let Lead { days, latest_s } = self.lead?;
+        let is_set_back = unix_s.saturating_add(ADJUSTMENT_S_MAX) < latest_s;
+        (!is_set_back).then_some(Lead { days, latest_s: latest_s.max(whole_hour(unix_s)) })
     }
 
     fn set_lead(&mut self, disk: &mut dyn Storage, lead: Option<Lead>) {
@@ -136,8 +135,8 @@ impl Device {
         // The reply may have waited for days, while the device slept. But it is no older than its request.
         let earliest_s = sent_at_s.min(self.clock.unix_s);
         if let Some(unix_s) = earliest_s.filter(|_| reply.is_date_confirmed) {
-            let latest_day = unix_s.div_euclid(DAY_S);
-            let lead = Some(Lead { days: latest_day - told.days(), latest_day });
+            let days = unix_s.div_euclid(DAY_S) - told.days();
+            let lead = Some(Lead { days, latest_s: whole_hour(unix_s) });
             self.clock.set_lead(disk, lead.filter(|lead| lead.days >= LEAD_DAYS_MIN));
         }
         self.follow_calendar(disk, Some(told));
@@ -166,6 +165,11 @@ impl Device {
             disk.report_damage("level of a key");
         }
     }
+}
+
+/// So that a lead is stored again only once an hour.
+fn whole_hour(unix_s: i64) -> i64 {
+    unix_s - unix_s % 3600
 }
 
 fn key() -> Vec<u8> {

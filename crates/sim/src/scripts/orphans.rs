@@ -216,6 +216,9 @@ fn an_add_is_held_back_from_the_moment_that_its_keeper_hears_a_lost_total() -> R
         let last =
             if [world.carriers(), world.holders_of_a_copy()].concat().contains(&F) { E } else { F };
         world.lose_its_disks(loss);
+        if loss == Loss::Pact {
+            world.wipe(if last == F { E } else { F });
+        }
         let away = world.isolate(last);
         world.network.mend(&routes);
         world.run_for(8000)?;

@@ -80,7 +80,7 @@ fn export(
     }
     let (name, limit) = (relation.name.clone(), Some(PAGE_ROWS));
     for page in client.pages(ReadRequest { relation: name, limit, ..ReadRequest::default() }) {
-        let page = page?;
+        let page = page.inspect(crate::operator::read::warn_unless_current)?;
         output.write_all(&match &csv {
             Some(csv) => csv.lines(&page.rows)?,
             None => json_lines(&page.rows)?,
