@@ -15,9 +15,11 @@ pub const CASES: &[&str] = &[
     "late-machine-of-the-last-release-evicts-a-live-edge",
     "old-folders-download-still-takes-the-room-of-writes",
     "old-game-is-current-with-other-rows-on-a-closed-day",
+    "old-stand-in-keeps-every-batch-of-a-pact",
     "page-from-before-the-upgrade-turns-the-check-off",
     "phone-learns-no-edges-after-a-restore-and-a-rollback",
     "rollback-drops-webhook-events",
+    "spare-exporter-is-denied-the-new-table",
     "status-shows-one-build-for-two-releases",
     "upgrade-serves-a-damaged-log-as-whole",
 ];
