@@ -19,4 +19,4 @@ The target is therefore 35 ms while answers take over 900 ms.
 
 **Cost.** An overloaded edge closes more new connections before it can tell an operator's from a phone's. Syncs on connections that stay open, as behind some proxies, are not paced. Three edges with a core each, offered 1,500 returns a second, finished 24,083 in 20 s, against 24,542 before. That is one run each, with the tool at its own limit.
 
-**An independent check of the fix** had one phone sync behind an import, and the edge took that one sync for its capacity (`import-and-one-phone-make-an-edge-drop-connections`). A period now needs three syncs to lower the rate. A few more phones would do the same again.
+**An independent check of the fix** had one phone sync behind a large write, and the edge took that one sync for its capacity (`large-write-and-one-phone-make-an-edge-drop-connections`). A period now needs three syncs to lower the rate. A few more phones would do the same again.

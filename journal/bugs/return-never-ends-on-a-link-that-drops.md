@@ -28,3 +28,4 @@
 **Not taken.** Letting a round end whatever its digests, if all its pieces came in one sync. An earlier piece may be from an edge that was stale, or that did not show the device's own batch.
 
 **Wrong guess,** found by an independent check of the fix. That every answered question is progress. Across a split a sync asked the same ones for ever (`sync-never-returns-across-a-split-on-a-link-that-drops`). They now count only until a session has ended.
+That is too early if the session's edge gave no list, as a second check showed (`sync-gives-up-its-check-after-a-late-edge`), which is open.

@@ -24,4 +24,4 @@ An edge also waits six times its own recent delay, up to 6 s, before it copies a
 **A second stall.** Those runs were made before totals carried their shares. With shares, the same load finished one sync between 35 and 170 s, and gave 544 wrong answers. About 30% of the edges' CPU went to the shares of comparisons, which had no bound.
 With that bound, one run went on through the split, paused for 15 s when it healed, and had finished 418 syncs by 105 s, with no wrong answer.
 
-**Still open.** Two runs ended during the history before the load, on 30 s of silence. The machine was busy, and we have not traced them. We have not run 1,000 edges.
+**Still open.** That run finished all 804 syncs, but failed: after the ten-way split healed, syncs paused for 25 s, and 25 reads lacked counts. Nothing was lost or doubled, and all agreed 48 s after the last fault. `9cbd458` passes. Two other runs ended during the history before the load, on 30 s of silence. The machine was busy, and we have not traced them. We have not run 1,000 edges.
