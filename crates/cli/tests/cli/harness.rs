@@ -19,6 +19,7 @@ use tempfile::TempDir;
 pub const DRIFTWOOD: &str = env!("CARGO_BIN_EXE_driftwood");
 pub const PINECREST: &str = include_str!("../../../../examples/pinecrest/app.sql");
 pub const EVERY_KIND: &str = include_str!("../../../edge/tests/edge/kinds.sql");
+const NOT_CURRENT: &str = "warning: these rows may not be current, since the edge is behind\n";
 
 /// A folder with an `app.sql`.
 pub struct Desk(TempDir);
@@ -81,6 +82,8 @@ impl Desk {
         let output = child.wait_with_output().unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(!text.contains("panicked"), "{text}");
+        // Whether a new edge has heard from the others yet is a matter of timing.
+        let text = text.replace(NOT_CURRENT, "");
         if output.status.success() { Ok(text) } else { Err(text) }
     }
 
