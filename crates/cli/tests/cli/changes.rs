@@ -174,6 +174,7 @@ fn replace_a_machine_with_lone_writes(desk: &Desk) -> ([Running; 2], Running) {
     alone.child.kill().unwrap();
     drop(alone);
     let mates = [0, 1].map(|seat| desk.serve(&format!("m{seat}"), seat));
+    eventually(|| desk.feed("schema --at 0", "").is_ok());
     desk.fails("cluster replace 2 --timeout 0", "--edge 2");
     let new = desk.machine("new", 2);
     desk.run("cluster replace 2");
