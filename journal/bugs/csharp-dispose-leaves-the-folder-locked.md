@@ -6,6 +6,8 @@
 
 **Cause,** from reading. `Dispose` (sdk/unity/Runtime/Device.cs) only disposes of a `SafeHandle`, which puts off `driftwood_close` until other threads' calls have ended. The C interface has no `shut_down` apart from freeing, as Kotlin and Python have.
 
-**Fix.** None has been tried yet. The check proposes this: export `shut_down` to C, and call it first.
+**Fix.** The C interface has `driftwood_shut_down`, which `Dispose` calls first.
 
-**Test.** The case `csharp-dispose-leaves-the-folder-locked`, which is expected to fail.
+**Test.** The case `csharp-dispose-leaves-the-folder-locked`.
+
+**Cost.** `Dispose` waits for a commit that another thread has begun.

@@ -6,6 +6,8 @@
 
 **Cause,** from reading. `DeliverChange` (sdk/unity/Runtime/Device.Events.cs) throws out of `Pump`'s loop, and the source stays in the list. Every `Pump` throws at the same place, so no later source is served. The game does see an exception each frame, which names only `news`. By reading, a withheld view (an updated game that is offline, a suspended join) or a product of over a million rows does the same, with no mistake of the game's.
 
-**Fix.** None has been tried yet. The check proposes this: serve every source before throwing, or give a listener's error to that listener.
+**Fix.** `Pump` serves every source, and then throws the first exception. That also covers a handler of the game's that throws.
 
-**Test.** The case `csharp-listener-that-fails-silences-the-others`, which is expected to fail.
+**Test.** The case `csharp-listener-that-fails-silences-the-others`.
+
+**Cost.** Of several failures in one frame, only the first is thrown.

@@ -230,6 +230,10 @@ extern "C" {
 enum DriftwoodResult driftwood_open(const struct DriftwoodOptions *options,
                                     struct DriftwoodDevice **device);
 
+// Stops syncing and unlocks the folder, even while other threads use the device. Their calls then say that
+// it is closed. It must still be freed with `driftwood_close`.
+enum DriftwoodResult driftwood_shut_down(const struct DriftwoodDevice *device);
+
 // Stops syncing, unlocks the folder, and frees the device. No other thread may be using it.
 // Its listeners and watches say that it is closed, and must still be freed.
 void driftwood_close(struct DriftwoodDevice *device);

@@ -2,6 +2,7 @@
 
 using System;
 using System.Collections.Generic;
+using System.Runtime.ExceptionServices;
 using System.Threading.Tasks;
 using static Driftwood.Native;
 
@@ -19,17 +20,27 @@ namespace Driftwood
 
         /// <summary>
         /// Delivers events and completes tasks, here and now. Call it once a frame. If there is nothing
-        /// to deliver, it neither waits nor allocates.
+        /// to deliver, it neither waits nor allocates. If a listener or a handler fails, the others are
+        /// served first, and then the first exception is thrown.
         /// </summary>
         public void Pump()
         {
             sources.RemoveAll(source => source.Handle.IsClosed);
+            ExceptionDispatchInfo failure = null;
             // By place, since a handler may add sources or dispose of them.
             for (var place = 0; place < sources.Count; place++)
             {
                 var source = sources[place];
-                while (!source.Handle.IsClosed && source.Deliver()) { }
+                try
+                {
+                    while (!source.Handle.IsClosed && source.Deliver()) { }
+                }
+                catch (Exception error)
+                {
+                    failure = failure ?? ExceptionDispatchInfo.Capture(error);
+                }
             }
+            failure?.Throw();
         }
 
         /// <summary>Tells of the changes of a variable or view, until disposed. The first is a reset.</summary>

@@ -1,4 +1,5 @@
 using System;
+using System.Threading;
 using static Driftwood.Native;
 
 namespace Driftwood
@@ -10,6 +11,7 @@ namespace Driftwood
     public sealed partial class Device : IDisposable
     {
         readonly Handle device;
+        int isDisposed;
 
         /// <summary>Which build the library is: its release and commit, and its storage and protocol versions.</summary>
         public static string Version => Marshalling.Text(driftwood_version());
@@ -43,6 +45,9 @@ namespace Driftwood
         /// <summary>Stops syncing and listening, and unlocks the folder. There is nothing to flush.</summary>
         public void Dispose()
         {
+            if (Interlocked.Exchange(ref isDisposed, 1) != 0) return;
+            // The handle is freed only once no other thread's call is using it.
+            driftwood_shut_down(device);
             device.Dispose();
             EndEvents();
         }

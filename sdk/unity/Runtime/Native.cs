@@ -70,6 +70,7 @@ namespace Driftwood
         }
 
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_open(ref Options options, out IntPtr device);
+        [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_shut_down(Handle device);
         [DllImport(Library, CallingConvention = C)] internal static extern void driftwood_close(IntPtr device);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_subscribe(Handle device, IntPtr name);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_unsubscribe(Handle device, IntPtr name);

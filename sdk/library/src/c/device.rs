@@ -95,6 +95,13 @@ pub unsafe extern "C" fn driftwood_open(
     })
 }
 
+/// Stops syncing and unlocks the folder, even while other threads use the device. Their calls then say that
+/// it is closed. It must still be freed with `driftwood_close`.
+#[unsafe(no_mangle)]
+pub extern "C" fn driftwood_shut_down(device: Option<&Device>) -> DriftwoodResult {
+    call(|| given(device).map(Device::shut_down))
+}
+
 /// Stops syncing, unlocks the folder, and frees the device. No other thread may be using it.
 /// Its listeners and watches say that it is closed, and must still be freed.
 #[unsafe(no_mangle)]
