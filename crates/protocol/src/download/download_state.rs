@@ -171,7 +171,14 @@ impl DownloadState {
         }
         if piece.is_from_pack() {
             // What is lacking can be told only after the tail, which may bring it or kill its row.
-            return self.end_round(extent, round, &[], false);
+            // The tail may also be what mends a torn round, if the pack is older than that.
+            let unmended = self.torn.difference(&round.most);
+            self.torn = self.torn.intersection(&round.most);
+            let next = self.end_round(extent, round, &[], false);
+            if next == Next::Continue {
+                self.torn.merge(&unmended);
+            }
+            return next;
         }
         let mut lacking = lacking();
         lacking.sort_unstable();
