@@ -76,7 +76,7 @@ impl Database {
     /// Opens or creates the database, and checks all of it.
     pub(crate) fn open(folder: &Path) -> Result<Self, StoreError> {
         // SQLite discards a log whose database is missing. It would play it onto a new one.
-        if !folder.join(FILE_NAME).exists() && !log::path(folder).exists() {
+        if !folder.join(FILE_NAME).exists() && log::is_empty(folder) {
             Self::create(folder)?;
         }
         let mut database = Self::connect(folder)?;
@@ -364,6 +364,15 @@ impl Database {
             self.connection.pragma(None, "incremental_vacuum", SHRINK_PAGES, |_| Ok(()))?;
         }
         Ok((1..=SHRINK_PAGES).contains(&excess))
+    }
+
+    /// Has the open transaction leave no free page.
+    pub(crate) fn drop_free_pages(&self) -> Result<(), StoreError> {
+        // SQLite takes each for changed until the commit, and would spill them all into the log.
+        self.connection.pragma_update(None, "cache_spill", i32::MAX)?;
+        let dropped = self.connection.pragma(None, "incremental_vacuum", 0, |_| Ok(()));
+        self.connection.pragma_update(None, "cache_spill", 1)?;
+        Ok(dropped?)
     }
 
     /// Syncs the log, whose tail a crashed process may have left unsynced, and folds it into the

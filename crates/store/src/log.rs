@@ -80,6 +80,11 @@ pub(crate) fn path(folder: &Path) -> PathBuf {
     folder.join(format!("{FILE_NAME}-wal"))
 }
 
+/// Whether it is missing, or is only the empty file that a device keeps.
+pub(crate) fn is_empty(folder: &Path) -> bool {
+    !path(folder).metadata().is_ok_and(|log| log.len() > 0)
+}
+
 pub(crate) fn tail(folder: &Path) -> Result<Tail, StoreError> {
     match File::open(path(folder)).and_then(|file| read_tail(BufReader::new(file))) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Tail::default()),

@@ -70,7 +70,7 @@ impl<'a> Wreck<'a> {
         _ = fs::remove_dir_all(&beside);
         head.truncate(PAGE_BYTES);
         VARYING.into_iter().for_each(|at| head[at.clone()].copy_from_slice(&found[at]));
-        if !log::path(self.folder).exists() {
+        if log::is_empty(self.folder) {
             head[PAGE_COUNT].copy_from_slice(&((file.len() / PAGE_BYTES) as u32).to_be_bytes());
         }
         if head == found {
@@ -100,7 +100,7 @@ impl<'a> Wreck<'a> {
     /// Puts a new database with these `entries` in the place of the old, in one step. No witness vouches for it.
     pub fn replace(self, entries: &MemoryStorage) -> Result<(), StoreError> {
         // Closing has folded the log in, unless the disk is full. It must never meet the new database.
-        if log::path(self.folder).exists() {
+        if !log::is_empty(self.folder) {
             return Err(StoreError::Full);
         }
         let beside = self.build_beside(entries)?;

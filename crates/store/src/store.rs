@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use driftwood_protocol::{OpenError, STORAGE_VERSION, Start, Storage, migrate};
 
-use crate::database::{Database, Visit};
+use crate::database::{Database, FILE_NAME, Visit};
 use crate::lock::{self, LockedFile};
 use crate::manifest::{Manifest, is_reserved};
 use crate::redo::RedoLog;
@@ -50,6 +50,8 @@ const PREFIX_KEYS_MAX: usize = 1000;
 pub struct Store {
     database: Database,
     room: Option<Room>,
+    /// Of the database's file, before the log was folded in.
+    length_at_open: u64,
     /// The id of the database's last commit.
     database_head: Option<u128>,
     redo: RedoLog,
@@ -106,7 +108,10 @@ impl Store {
     /// only the log. So one that deletes something still fits afterwards.
     pub fn open_reserving(folder: &Path, options: Options) -> Result<Self, StoreError> {
         let mut store = Self::open(folder, options)?;
-        store.room = Some(Room::open(folder)?);
+        store
+            .room
+            .insert(Room::open(folder)?)
+            .undo_growth(&store.database, store.length_at_open)?;
         Ok(store)
     }
 
@@ -131,6 +136,7 @@ impl Store {
         if tail.has_synced_commit {
             return Err(StoreError::DamagedLog);
         }
+        let length_at_open = folder.join(FILE_NAME).metadata().map_or(u64::MAX, |it| it.len());
         let database = Database::open(&folder)?;
         let (version, transaction) = (database.version()?, Transaction::default());
         let database_head = database.head()?.map(|it| it.id);
@@ -144,6 +150,7 @@ impl Store {
         let mut store = Self {
             database,
             room: None,
+            length_at_open,
             database_head,
             redo,
             is_redo_declared: false,
@@ -248,7 +255,11 @@ impl Store {
     /// Forgets the transaction.
     pub fn roll_back(&mut self) {
         let recovered = self.database.roll_back().and_then(|()| {
+            let length = self.room.as_ref().map(Room::length).transpose()?;
             self.database.checkpoint();
+            if let Some((room, length)) = self.room.as_ref().zip(length) {
+                room.undo_growth(&self.database, length)?;
+            }
             self.examine()
         });
         self.transaction = Transaction { poison: recovered.err(), ..Transaction::default() };

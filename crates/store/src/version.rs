@@ -88,7 +88,7 @@ impl StoredVersion {
 /// This process must not have it open, since closing any descriptor of a file drops SQLite's locks.
 pub(crate) fn refuse_newer(folder: &Path) -> Result<(), StoreError> {
     let path = folder.join(FILE_NAME);
-    let has_log = log::path(folder).exists();
+    let has_log = !log::is_empty(folder);
     let stored = if has_log { read_through_log(&path).ok() } else { read_header(&path) };
     match stored {
         Some(stored) if stored.is_newer() => {
