@@ -6,6 +6,8 @@
 
 **Cause,** from reading. `Device::set_token` (crates/driftwood/src/device.rs) gives `Token::parse` the previous token's role as the default, where `open` gives the configured one.
 
-**Fix.** None has been tried yet. The check proposes this: keep the default role that `open` worked out.
+**Fix.** The device keeps the default role that `open` worked out, and `set_token` uses that.
 
-**Test.** The case `new-token-without-a-role-keeps-the-old-role`, which is expected to fail.
+**Test.** The case `new-token-without-a-role-keeps-the-old-role`.
+
+**Cost.** A game with no default role now gets from `set_token` the error that its next `open` would give.

@@ -22,7 +22,6 @@ A device stores the lengths that it forgets, apart from what it shows (`download
 - *Let the edge work out a phone's length.* Its update would then depend on where and how often it is delivered.
 - *One number for each set,* the longest history forgotten. It keeps no trace of any key. But a remove of a key that the phone never saw would beat other writers' inserts, and one hostile length would spread to every key that the phone writes.
 
-**What is left.** A device does not keep lengths that it loses to a damaged download, or that an earlier release has already forgotten. Of an erased slice it keeps none for keys that the new token may not write, since the slice must leave the folder.
-If it gets the old claims back, and writes such a key before it syncs, it writes as one that never saw the key. An edge that reaches no keeper of a phone's ledger does not show that phone's batch, and does not write on from it.
+**What is left.** This fix [missed three ways to forget](set-lengths-were-kept-too-late.md). A device cannot recover the lengths that an earlier release has forgotten. An edge that reaches no keeper of a phone's ledger does not show that phone's batch, and does not write on from it.
 
 **Wrong guess,** found by an independent check of the fix. That lengths are cheap enough to keep for every set. To unsubscribe from a large one that the phone may not write then needed room (`unsubscribing-from-a-set-needs-room`).

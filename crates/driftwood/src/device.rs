@@ -31,6 +31,8 @@ pub struct Device(Arc<Shared>);
 
 struct Shared {
     app: Arc<App>,
+    /// The role of a token that names none.
+    role: Option<String>,
     /// The process that opened it.
     process: u32,
     state: Mutex<State>,
@@ -83,7 +85,7 @@ impl Device {
     pub fn open(folder: impl AsRef<Path>, config: Config) -> Result<Self, Error> {
         let role = config.role.as_deref().or_else(|| only_device_role(&config.app));
         let token = Token::parse(&config.token, role)?;
-        let network = Network::new(&config)?;
+        let (role, network) = (role.map(String::from), Network::new(&config)?);
         let Config { app, on_change, clock, store: mut options, .. } = config;
         // The folder may be opened again, after the application has changed its directory.
         let absolute = |path: &Path| std::path::absolute(path).unwrap_or_else(|_| path.into());
@@ -102,7 +104,7 @@ impl Device {
         }
         let (state, in_a_child) = (Mutex::new(state), Mutex::new(in_a_child));
         let (process, changed) = (std::process::id(), Condvar::new());
-        let shared = Shared { app, process, state, in_a_child, changed, on_change, network };
+        let shared = Shared { app, role, process, state, in_a_child, changed, on_change, network };
         let device = Self(Arc::new(shared));
         device.state().unwatched = Some(WeakDevice(Arc::downgrade(&device.0)));
         Ok(device)
@@ -183,7 +185,7 @@ impl Device {
     /// claims may differ: writes that are already saved are judged by the token that they were saved under.
     pub fn set_token(&self, token: &str) -> Result<(), Error> {
         let mut state = self.state();
-        let token = Token::parse(token, Some(&state.token.identity.role))?;
+        let token = Token::parse(token, self.0.role.as_deref())?;
         let identify =
             |core: &mut Core, disk: &mut dyn Storage| core.identify(disk, &token.identity);
         state.transact(Commit::WhenThereIsRoom, identify).map_err(|error| match error {
@@ -191,6 +193,8 @@ impl Device {
             error => error,
         })?;
         state.token = token;
+        drop(state);
+        self.announce_change();
         Ok(())
     }
 

@@ -84,10 +84,3 @@ pub enum Error {
         retry_after: Option<Duration>,
     },
 }
-
-impl Error {
-    /// How long the edge asked to be left alone, if it did.
-    pub(crate) fn retry_after(&self) -> Option<Duration> {
-        if let Self::Unavailable { retry_after, .. } = self { *retry_after } else { None }
-    }
-}

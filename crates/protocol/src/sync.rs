@@ -109,7 +109,7 @@ pub struct SyncReply {
     pub lacks_own_updates: bool,
     /// The date that most edges' clocks have reached. It closes old days.
     pub agreed_date: Option<driftwood_flow::Date>,
-    /// The edge's own clock says that this is today.
+    /// The edge's own clock says that this is today, and so have most others within seconds.
     pub is_date_confirmed: bool,
     /// Differs between edges, and after a restart. A run that has shown an update goes on showing it.
     pub run: u64,

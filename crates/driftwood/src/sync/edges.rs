@@ -57,6 +57,10 @@ struct Edge {
     ready_at: Instant,
     /// That wait is only for uploads.
     serves_downloads: bool,
+    /// Its edge has retired. But the application names the address, and a new edge may have it by now.
+    is_last_resort: bool,
+    /// It gave no answer when it was last tried, and no sync has finished since.
+    has_failed: bool,
 }
 
 impl Edges {
@@ -86,21 +90,27 @@ impl Edges {
         self.rebuild();
     }
 
-    /// The configured edges and then the learned ones, but for those that have retired.
+    /// The configured edges and then the learned ones. Those that have retired come last.
     fn rebuild(&mut self) {
         let Neighbourhood { serving, retired, .. } = self.learned.clone().unwrap_or_default();
         let is_new = |url: &&String| !self.configured.contains(url) && checked_url(url).is_ok();
         let urls = self.configured.iter().chain(serving.iter().filter(is_new));
         let edge = |url: &String| {
             let known = self.edges.iter().find(|edge| edge.url == *url);
-            let ready_at = known.map_or_else(Instant::now, |it| it.ready_at);
-            let serves_downloads = known.is_some_and(|it| it.serves_downloads);
-            Edge { url: url.clone(), ready_at, serves_downloads }
+            Edge {
+                url: url.clone(),
+                ready_at: known.map_or_else(Instant::now, |it| it.ready_at),
+                serves_downloads: known.is_some_and(|it| it.serves_downloads),
+                is_last_resort: retired.contains(url) && !serving.contains(url),
+                has_failed: false,
+            }
         };
-        let edges = Vec::from_iter(urls.filter(|url| !retired.contains(url)).map(edge));
+        let mut edges = Vec::from_iter(urls.map(edge));
+        edges.sort_by_key(|edge| edge.is_last_resort);
         let in_use = self.edges.get(self.current).map(|edge| &edge.url);
-        self.current = edges.iter().position(|edge| Some(&edge.url) == in_use).unwrap_or(0);
-        self.stay.take_if(|stay| edges.iter().all(|edge| edge.url != stay.url));
+        let goes_on = |edge: &Edge| Some(&edge.url) == in_use && !edge.is_last_resort;
+        self.current = edges.iter().position(goes_on).unwrap_or(0);
+        self.stay.take_if(|stay| edges.iter().all(|it| it.url != stay.url || it.is_last_resort));
         self.edges = edges;
     }
 
@@ -113,6 +123,7 @@ impl Edges {
 
     pub(super) fn finish_sync(&mut self, url: &str) {
         self.failover.finish(url.into());
+        self.edges.iter_mut().for_each(|edge| edge.has_failed = false);
     }
 
     /// An attempt at `url` has broken off, after it got further there. The next is made at the same edge.
@@ -191,6 +202,7 @@ impl Edges {
         let now = Instant::now();
         for edge in self.edges.iter_mut().filter(|edge| edge.url == url) {
             edge.ready_at = now + retry_after.unwrap_or_default().min(RETRY_AFTER_MAX);
+            edge.has_failed = reached == Reached::Nothing && retry_after.is_none();
         }
         self.move_on(url, reached, &[]);
     }
@@ -205,7 +217,10 @@ impl Edges {
 
     fn move_on(&mut self, from: &str, reached: Reached, shunned: &[String]) -> bool {
         let now = Instant::now();
+        let is_lost = self.edges.iter().all(|edge| edge.has_failed || edge.is_last_resort);
         let edges = self.edges.iter().enumerate().filter(|(_, edge)| !shunned.contains(&edge.url));
+        // An edge that refuses is there, so its word is not put off for an address that may be dead.
+        let edges = edges.filter(|(_, edge)| !edge.is_last_resort || is_lost && shunned.is_empty());
         let ready = edges.clone().filter(|(_, edge)| edge.ready_at <= now);
         let next =
             self.failover.next(from.into(), reached, ready.map(|(_, edge)| edge.url.clone()));

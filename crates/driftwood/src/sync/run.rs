@@ -138,6 +138,8 @@ pub(super) struct Run<'a> {
     sessions_given_up: u32,
     /// This attempt's last request had only a question or a check, and got no whole reply.
     may_ask_again: bool,
+    /// There is no room for the views, so the rest of the sync only hands over the writes.
+    is_disk_full: bool,
 }
 
 /// A session whose link dropped in a question or a check. Those are many requests, of which only the
@@ -195,7 +197,10 @@ impl Device {
         let edge = edges::checked_url(edge)?;
         let (signal, mut on_progress) = (Signal::default(), |_: SyncProgress| {});
         let mut run = Run::new(self, &signal, &mut on_progress);
-        self.guard(|| run.attempt(edge, None).map(|outcome| run.report(edge.into(), outcome)))
+        self.guard(|| {
+            let report = run.attempt(edge, None).map(|outcome| run.report(edge.into(), outcome));
+            run.unless_full(report)
+        })
     }
 
     /// Replaces [`Config::edges`](crate::Config::edges). The next sync starts at the first.
@@ -210,7 +215,11 @@ impl Device {
         signal: &Signal,
         on_progress: &mut dyn FnMut(SyncProgress),
     ) -> Result<SyncReport, Error> {
-        self.guard(|| Run::new(self, signal, on_progress).fail_over())
+        self.guard(|| {
+            let mut run = Run::new(self, signal, on_progress);
+            let report = run.fail_over();
+            run.unless_full(report)
+        })
     }
 
     /// Keeps a forked child from the network's locks, and a panic from the caller's thread.
@@ -242,7 +251,13 @@ impl<'a> Run<'a> {
             interrupted: None,
             sessions_given_up: 0,
             may_ask_again: false,
+            is_disk_full: false,
         }
+    }
+
+    /// The caller hears of a full disk, whatever has then become of the writes.
+    fn unless_full(&self, report: Result<SyncReport, Error>) -> Result<SyncReport, Error> {
+        if self.is_disk_full { Err(StoreError::Full.into()) } else { report }
     }
 
     fn fail_over(&mut self) -> Result<SyncReport, Error> {
@@ -286,7 +301,7 @@ impl<'a> Run<'a> {
             match outcome {
                 Ok(outcome)
                     if outcome.settled
-                        && (outcome.current || outcome.denied)
+                        && (outcome.current || outcome.denied || self.is_disk_full)
                         && (outcome.waiting == 0 || !self.tries_elsewhere(&edge)) =>
                 {
                     lock(edges).finish_sync(&edge);
@@ -389,43 +404,53 @@ impl<'a> Run<'a> {
         if SystemTime::UNIX_EPOCH.elapsed().is_err() {
             return Err(connection.unavailable("this device's clock is before 1970; set it right"));
         }
+        let is_full =
+            |outcome: &Result<_, _>| matches!(outcome, Err(Error::Store(StoreError::Full)));
+        let mut outcome = Err(StoreError::Full.into());
+        if !self.is_disk_full {
+            outcome = self.exchange_all(&connection, *turn);
+            if is_full(&outcome)
+                && device.transact(|core, disk| Ok(core.compact(disk))).unwrap_or(false)
+            {
+                outcome = self.exchange_all(&connection, *turn);
+            }
+        }
+        if is_full(&outcome) {
+            // The views must wait, but the writes need not.
+            self.is_disk_full = true;
+            let mut session = device.state().core()?.begin_sync().without_downloads();
+            outcome = self.converse(&connection, &mut session, Commit::WhenThereIsRoom);
+        } else if connection.turned_uploads_down() {
+            self.only_download(&connection);
+        }
+        lock(&network.edges).note_delay(edge, connection.turned_uploads_down());
+        self.has_asked_for_views |= outcome.is_ok() || self.is_disk_full;
+        let is_outdated = lock(&network.edges).is_older_than(connection.revision.get());
+        if is_outdated && let Err(error) = self.learn_edges(&connection) {
+            tracing::debug!(%error, "cannot learn the cluster's edges");
+        }
+        outcome
+    }
+
+    /// Plays a whole session in this `turn`, or the rest of one that the last turn left.
+    fn exchange_all(&mut self, connection: &Connection, turn: u64) -> Result<Outcome, Error> {
+        let (device, network, edge) = (self.device, self.device.network(), connection.edge);
         let mut session = match self.interrupted.take() {
-            Some(it) if it.edge == edge && it.turn + 1 == *turn => it.session,
+            Some(it) if it.edge == edge && it.turn + 1 == turn => it.session,
             other => {
                 self.sessions_given_up += u32::from(other.is_some());
                 device.state().core()?.begin_sync()
             }
         };
         let had_small_pieces = network.is_dropping.load(Relaxed);
-        let outcome = self.converse(&connection, &mut session, Commit::Now(Term::Lasting));
+        let outcome = self.converse(connection, &mut session, Commit::Now(Term::Lasting));
         if outcome.is_ok() {
             // A later session would only be told the same again.
             self.sessions_given_up = SESSIONS_GIVEN_UP_MAX;
         }
         // A session that was planned in large requests might never get one through.
         if std::mem::take(&mut self.may_ask_again) && had_small_pieces {
-            self.interrupted = Some(Interrupted { session, edge: edge.into(), turn: *turn });
-        }
-        // In each case the caller hears of the first failure.
-        if let Err(Error::Store(StoreError::Full)) = outcome {
-            // The views must wait, but the writes need not.
-            let mut session = device.state().core()?.begin_sync().without_downloads();
-            if let Err(error) = self.converse(&connection, &mut session, Commit::WhenThereIsRoom) {
-                tracing::debug!(%error, "cannot upload either");
-                // Or the next sync would begin here again.
-                lock(&network.edges).leave(edge, Reached::Nothing, error.retry_after());
-            }
-        } else if connection.turned_uploads_down() {
-            self.only_download(&connection);
-        }
-        lock(&network.edges).note_delay(edge, connection.turned_uploads_down());
-        self.has_asked_for_views |= outcome.is_ok();
-        let is_outdated = lock(&network.edges).is_older_than(connection.revision.get());
-        if is_outdated
-            && outcome.is_ok()
-            && let Err(error) = self.learn_edges(&connection)
-        {
-            tracing::debug!(%error, "cannot learn the cluster's edges");
+            self.interrupted = Some(Interrupted { session, edge: edge.into(), turn });
         }
         outcome
     }
@@ -444,7 +469,7 @@ impl<'a> Run<'a> {
         let token = self.device.state().token.text.clone();
         let learned = connection.ask_for_edges(&token)?;
         lock(&self.device.network().edges).learn(learned.clone());
-        self.device.transact(|_, disk| {
+        self.device.transact_with(Commit::WhenThereIsRoom, |_, disk| {
             learned.save(disk);
             Ok(())
         })

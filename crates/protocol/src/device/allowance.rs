@@ -1,11 +1,11 @@
 //! The SQL file's limits on what one batch may add.
 //!
 //! An edge cannot refuse a batch without blocking its writer for good. So the device cuts its backlog,
-//! however long, into batches that fit, and refuses only an update that would not fit by itself.
+//! however long, into batches that fit, and refuses only a write that would not fit by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftwood_flow::{App, Combine, Limits};
+use driftwood_flow::{App, Combine, Limits, RelationId};
 
 use crate::Update;
 
@@ -18,6 +18,18 @@ struct Spent {
 /// Whether a batch of only `update` is within `limits`.
 pub(super) fn fits_alone(app: &App, update: &Update, limits: Limits) -> bool {
     Spent::default().add(cost(app, update), true).fits(limits)
+}
+
+/// Whether a batch of all `updates` is within the `limits` on `tally`.
+pub(super) fn fit_together(
+    app: &App,
+    tally: RelationId,
+    updates: &[Update],
+    limits: Limits,
+) -> bool {
+    let (mut spent, mut keys) = (Spent::default(), BTreeSet::new());
+    let mut updates = updates.iter().filter(|it| it.cell.tally == tally);
+    updates.all(|it| spent.add(cost(app, it), keys.insert(&it.cell.key)).fits(limits))
 }
 
 /// How many of the first `updates` an edge accepts from `role` as one batch. At least one.

@@ -1,7 +1,7 @@
 //! A device's date. Its shell tells it the time, so it needs no edge to start a new day.
 //!
 //! Each reply brings the date that the cluster has agreed on. The device is never before that, and a
-//! clock that is days past it is corrected, if the edge's own clock confirms the date. The correction
+//! clock that is days past it is corrected, if most edges' clocks confirm the date. The correction
 //! lasts until the next sync, or until the clock is set back.
 
 use driftwood_flow::{Calendar, Date};
@@ -127,8 +127,8 @@ impl Device {
         reply: &SyncReply,
     ) {
         let known = self.holder().calendar().agreed;
+        self.clock.last_told = reply.agreed_date;
         let Some(told) = reply.agreed_date else { return };
-        self.clock.last_told = Some(told);
         if Some(told) < known || Some(reply.restoration) < self.record.restoration {
             return;
         }
@@ -142,11 +142,20 @@ impl Device {
         self.follow_calendar(disk, Some(told));
     }
 
-    /// At the end of a reset, before the views are read again. A restore from a backup may have undone
-    /// a date that wrong clocks agreed on. An edge that is one day behind has only not heard yet.
+    /// A restore from a backup may have undone a date that wrong clocks agreed on.
+    pub(super) fn doubt_date(disk: &mut dyn Storage) {
+        disk.put(&doubt_key(), &[1]);
+    }
+
+    /// At the end of a reset, before the views are read again. Unless there was a restore, an edge that is
+    /// one day behind has only not heard yet.
     pub(super) fn take_back_date(&mut self, disk: &mut dyn Storage) {
         let (held, told) = (self.holder().calendar(), self.clock.last_told);
-        if held.agreed.zip(told).is_some_and(|(known, told)| told.days() + 1 < known.days()) {
+        let is_restored = disk.get(&doubt_key()).is_some();
+        disk.delete(&doubt_key());
+        if is_restored
+            || held.agreed.zip(told).is_some_and(|(known, told)| told.days() + 1 < known.days())
+        {
             self.subscriptions.set_calendar(disk, Calendar { agreed: told, ..held });
         }
     }
@@ -178,4 +187,8 @@ fn key() -> Vec<u8> {
 
 fn lead_key() -> Vec<u8> {
     Space::Device.key(&[b"lead of the clock"])
+}
+
+fn doubt_key() -> Vec<u8> {
+    Space::Device.key(&[b"date before a restore"])
 }

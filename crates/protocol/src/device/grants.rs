@@ -10,7 +10,7 @@ use crate::{Storage, SyncReply, storage::Space, stored};
 
 /// One file's leave to write a tally.
 pub(super) struct Grant {
-    limits: Limits,
+    pub limits: Limits,
     check: Option<WriteCheck>,
 }
 

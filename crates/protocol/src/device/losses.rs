@@ -96,6 +96,7 @@ impl Device {
         let is_restored = record.restoration.is_some_and(|known| known < reply.restoration);
         if is_restored {
             record.outbox.note_restoration();
+            Self::doubt_date(disk);
             self.begin_reset(disk);
         }
         let is_sealed = self.record.outbox.seal(&reply.sealed);
@@ -134,7 +135,6 @@ impl Device {
             return Ok(());
         }
         let mut seen = self.subscriptions.shown_levels(disk);
-        seen.retain(|place, _| !self.subscriptions.erased_levels().contains_key(place));
         OwnLevel::scan(disk, &self.app, |place, own| {
             seen.entry(place).or_default().merge(&own.level);
         })?;

@@ -17,7 +17,7 @@ pub(super) struct DeviceRecord {
     /// Edges derive writers from the subject, so a resend under another would count twice.
     pub subject: String,
     pub outbox: Outbox,
-    /// Rises with each new subscription, so that a sync that is under way notices.
+    /// Rises with each new subscription, role, claims or discard, so that a sync that is under way notices.
     pub subscription_mark: u64,
     unused: Unused,
     pub homing: Homing,
@@ -100,6 +100,11 @@ impl DeviceRecord {
         stored.zip(Self::decode(other)).is_some_and(|(stored, other)| {
             stored.subject == other.subject && stored.outbox.saved < other.outbox.saved
         })
+    }
+
+    /// Has a sync that is under way plan its downloads and its checks again.
+    pub fn outdate_plans(&mut self) {
+        self.subscription_mark = self.subscription_mark.wrapping_add(1);
     }
 
     pub fn check_subject(&self, subject: &str) -> Result<(), OpenError> {

@@ -107,10 +107,29 @@ impl Device {
     }
 
     /// Makes all of `writes`, or none. Later ones see earlier ones. Those to local tallies get no id.
+    /// They also count together, so they are refused if no batch could have them all.
     pub fn write(
         &mut self,
         disk: &mut dyn Storage,
         writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
+    ) -> Result<WriteId, DeviceError> {
+        self.save(disk, writes, false)
+    }
+
+    /// The same, but if they are too many to count together, each counts by itself.
+    pub fn write_in_parts(
+        &mut self,
+        disk: &mut dyn Storage,
+        writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
+    ) -> Result<WriteId, DeviceError> {
+        self.save(disk, writes, true)
+    }
+
+    fn save(
+        &mut self,
+        disk: &mut dyn Storage,
+        writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
+        may_split: bool,
     ) -> Result<WriteId, DeviceError> {
         let (mut levels, mut grants) = (BTreeMap::new(), BTreeMap::new());
         let mut updates = Vec::new();
@@ -156,8 +175,19 @@ impl Device {
         }
         let is_change = !levels.is_empty();
         if !updates.is_empty() {
-            let apps = [&*self.app, self.subscriptions.followed()];
-            let writes = Writes::of_call(updates, apps, &self.identity.role);
+            let exceeded = grants.iter().find(|&(&tally, grants)| {
+                !grants
+                    .iter()
+                    .any(|it| allowance::fit_together(&self.app, tally, &updates, it.limits))
+            });
+            let obstacle = match exceeded {
+                Some((&tally, _)) => Some(DeviceError::OverLimit(self.app[tally].name.clone())),
+                None => (!Writes::can_be_one(&updates)).then_some(DeviceError::TooLarge),
+            };
+            let writes = match obstacle {
+                Some(error) if !may_split => return Err(error),
+                _ => Writes::of_call(updates, obstacle.is_none()),
+            };
             let saved = self.record.outbox.saved;
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
             self.tokens.note_write(disk, &self.identity, saved);
@@ -166,6 +196,7 @@ impl Device {
             levels.retain(|(tally, key), _| {
                 self.app[*tally].is_live() && !self.holder().has_closed(*tally, key)
             });
+            set_lengths::keep(disk, [&self.app, self.subscriptions.followed()], &levels);
             for ((tally, key), level) in levels {
                 match self.app[tally].is_local() {
                     true => local_levels::save(disk, tally, &key, level),
@@ -199,7 +230,7 @@ impl Device {
             note_subscription(disk, relation, true);
             self.unreflected.widen();
             self.unreflected.save(disk);
-            self.record.subscription_mark = self.record.subscription_mark.wrapping_add(1);
+            self.record.outdate_plans();
             self.conclude(disk);
         }
         Ok(())
@@ -207,7 +238,7 @@ impl Device {
 
     /// Forgets all that was downloaded of `relation`. Commit, and open the device again.
     pub fn unsubscribe(mut self, disk: &mut dyn Storage, relation: RelationId) {
-        self.subscriptions.unsubscribe(disk, relation, &self.identity.role);
+        self.subscriptions.unsubscribe(disk, relation);
         note_subscription(disk, relation, false);
         self.record.save(disk);
     }
@@ -232,6 +263,15 @@ impl Device {
     pub fn drop_partial_downloads(&mut self, disk: &mut dyn Storage) {
         self.subscriptions.drop_staged(disk);
         self.conclude(disk);
+    }
+
+    /// Makes room by erasing the rows and values that no view shows any more. Says whether there may have been any.
+    pub fn compact(&mut self, disk: &mut dyn Storage) -> bool {
+        let has_compacted = self.subscriptions.compact(disk);
+        if has_compacted {
+            self.conclude(disk);
+        }
+        has_compacted
     }
 
     /// What the device has subscribed to.

@@ -20,8 +20,11 @@ use super::{
     unreflected::UnreflectedLedgers,
 };
 use crate::{
-    MemoryStorage, OpenError, STORAGE_VERSION, Start, Storage, download::Subscriptions, migrate,
-    storage::Space, stored,
+    MemoryStorage, OpenError, STORAGE_VERSION, Start, Storage,
+    download::{Subscriptions, set_lengths},
+    migrate,
+    storage::Space,
+    stored,
 };
 
 /// The storage versions whose spare has the present form. A change to the record must raise the first.
@@ -82,9 +85,11 @@ impl Device {
         let mut held =
             BTreeSet::from_iter(disk.0.keys().filter_map(|key| Subscriptions::owner_of(key)));
         disk.0.retain(|_, value| !value.is_empty());
+        let seen = Subscriptions::salvage_levels(&mut disk);
         disk.delete_prefix(&Space::Views.key(&[]));
         carried::erase(&mut disk);
         migrate(version, &mut disk)?;
+        set_lengths::keep(&mut disk, [&app, &app], seen.iter().flatten());
 
         let (spare_held, spare_record) = spare.and_then(open_spare).unwrap_or_default();
         held.extend(spare_held);
@@ -101,7 +106,7 @@ impl Device {
             record.outbox.catch_up(&mut disk, strays);
         }
         let has_lost_writes = record.outbox.cut_at_damage(&mut disk, strays) || may_be_old;
-        record.subscription_mark = record.subscription_mark.wrapping_add(1);
+        record.outdate_plans();
         record.save(&mut disk);
         Losses::note_salvage(&mut disk);
         UnreflectedLedgers::note_salvage(&record.outbox, &mut disk);

@@ -46,7 +46,7 @@ pub struct Session {
     goal: WriteId,
     deliveries: Deliveries,
     downloads: Vec<RelationId>,
-    /// The device's, when `downloads` last had all its subscriptions.
+    /// The device's, when the downloads and the checks were last planned.
     subscription_mark: u64,
     /// It fetches and checks nothing, so all that it stores is small, and may be lost without harm.
     only_uploads: bool,
@@ -298,7 +298,8 @@ impl Device {
         let Uploads { uploads, extents, saved_under, is_last } =
             self.uploads(disk, &session.deliveries, session.has_small_pieces)?;
         let is_last = is_last && !session.only_uploads && self.question(session).is_none();
-        let held = session.downloads.iter().filter(|&&it| self.subscriptions.holds(it));
+        let readable = self.readable();
+        let held = session.downloads.iter().filter(|it| readable.contains(it));
         let due = held.take(if is_last { SyncRequest::DOWNLOADS_MAX } else { 0 });
         let mut downloads = Vec::from_iter(due.map(|&relation| {
             let mut download = self.subscriptions.request(relation);
@@ -451,7 +452,6 @@ impl Device {
     ) -> Result<(), DeviceError> {
         let (losses, unreflected) = (self.losses.clone(), self.unreflected.clone());
         let received = receive(self, disk, session);
-        self.keep_erased_lengths(disk);
         if self.losses != losses {
             self.losses.save(disk);
         }
@@ -534,7 +534,7 @@ impl Device {
     ) -> Result<bool, DeviceError> {
         let mark = std::mem::replace(&mut session.subscription_mark, self.record.subscription_mark);
         if mark != self.record.subscription_mark {
-            session.downloads = self.readable();
+            (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
             if !self.unreflected.is_empty() {
                 session.shown_by = ShownBy::Unknown;
             }
@@ -587,6 +587,7 @@ impl Device {
                     // Updates that were sent and are not safe may be in a total twice over, and staged
                     // pieces were in no claim. So then the next sync checks again.
                     let is_whole = self.record.outbox.is_settled_through(session.goal)
+                        && session.subscription_mark == self.record.subscription_mark
                         && session.unchecked.is_some()
                         && !session.is_edge_behind;
                     session.unchecked.iter().for_each(|keys| keys.save(disk));

@@ -3,8 +3,9 @@
 //! An edge judges a total only if its key is in the device's slice, or a check would tell of other
 //! slices' counts. But a device keeps the level of a row that has left, since the row may come back.
 //! So it notes the keys that a check has left out, and checks each when it is next in a slice.
+//! It does the same for the keys of tallies that its role may not read yet.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use driftwood_flow::{Key, RelationId};
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,7 +14,7 @@ use super::{Device, claims::Levels};
 use crate::{
     OpenError, Storage,
     check::sliced_tallies,
-    download::{Subscriptions, set_lengths},
+    download::Subscriptions,
     storage::{Space, require},
     stored,
 };
@@ -50,25 +51,6 @@ impl Device {
         disk.delete(&Subscriptions::scrub_key());
     }
 
-    /// Has the subscriptions fetch the slices of the present token, even in a sync that is under way.
-    pub(super) fn follow_claims(&mut self, disk: &mut dyn Storage) {
-        if *self.subscriptions.claims() != self.identity.claims {
-            self.subscriptions.set_claims(disk, &self.identity.claims);
-            self.record.subscription_mark = self.record.subscription_mark.wrapping_add(1);
-            self.conclude(disk);
-        }
-    }
-
-    /// Of the slices that were erased, keeps only what the writes that the present token allows will need.
-    pub(super) fn keep_erased_lengths(&self, disk: &mut dyn Storage) {
-        let mut grants = BTreeMap::new();
-        let erased = self.subscriptions.erased_levels().iter().filter(|((tally, key), _)| {
-            let grants = grants.entry(*tally).or_insert_with(|| self.grants(*tally));
-            grants.iter().any(|it| it.limits_for(key).is_some())
-        });
-        set_lengths::keep(disk, [&self.app, self.subscriptions.followed()], erased);
-    }
-
     /// The levels that a check must claim now, if one is due, and the keys that it leaves out.
     pub(super) fn levels_to_check(
         &self,
@@ -79,7 +61,7 @@ impl Device {
             return Ok(None);
         }
         let mut levels = self.claimed_levels(disk)?;
-        let outside = self.keep_within_slices(&mut levels);
+        let outside = self.keep_judged(&mut levels);
         if is_new_epoch {
             return Ok(Some((levels, outside)));
         }
@@ -88,11 +70,15 @@ impl Device {
     }
 
     /// Takes the keys that an edge would not judge out of `levels`.
-    fn keep_within_slices(&self, levels: &mut Levels) -> Unchecked {
-        let tallies = sliced_tallies(self.subscriptions.followed(), &self.identity.role);
+    fn keep_judged(&self, levels: &mut Levels) -> Unchecked {
+        let (app, role) = (self.subscriptions.followed(), &self.identity.role);
+        let readable = app.relations().filter(|&(id, _)| app.may_read(role, id));
+        let visible = BTreeSet::from_iter(readable.flat_map(|(id, _)| app.variables_of(id)));
+        let tallies = sliced_tallies(app, role);
         let slices = self.subscriptions.keys_of_slices();
         let outside = levels.extract_if(.., |place, _| {
-            tallies.contains(&place.0) && !slices.iter().any(|keys| keys.contains(place))
+            !visible.contains(&place.0)
+                || tallies.contains(&place.0) && !slices.iter().any(|keys| keys.contains(place))
         });
         Unchecked(outside.map(|(place, _)| hash(&place)).collect())
     }

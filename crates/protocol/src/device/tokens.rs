@@ -115,10 +115,13 @@ impl Device {
     ) -> Result<(), DeviceError> {
         self.record.check_subject(identity.subject())?;
         if *identity != self.identity {
+            if identity.role != self.identity.role || identity.claims != self.identity.claims {
+                self.subscriptions.set_claims(disk, &identity.claims);
+                self.record.outdate_plans();
+            }
             self.identity.clone_from(identity);
             self.tokens.renew(disk, identity);
             self.retries_waiting = true;
-            self.follow_claims(disk);
             self.conclude(disk);
         }
         Ok(())

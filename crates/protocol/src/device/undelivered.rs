@@ -86,6 +86,7 @@ impl Device {
             Holdup::Waiting => {
                 self.losses.epoch = None;
                 self.losses.save(disk);
+                self.record.outdate_plans();
             }
             Holdup::Refused => {}
         }

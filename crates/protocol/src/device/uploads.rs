@@ -126,6 +126,14 @@ impl Delivery {
         Self { nonce: stream.nonce, start, next: start, goal, resent: false, is_trial: false }
     }
 
+    /// The places to send next. The application may have discarded some since the plan was made.
+    fn next_run(&self, outbox: &Outbox, stream: &Stream) -> Run {
+        let from = self.next.max(stream.folded);
+        let end = self.goal.max(from);
+        let left = Runs::from(stream.ids(from, end)).without(outbox.gaps().refused().iter());
+        left.iter().next().map_or(Run { after: end, last: end }, |ids| stream.places(ids))
+    }
+
     /// One for each run of `ids` between declined writes, from where that is safe.
     fn stretches(outbox: &Outbox, stream: &Stream, ids: &Runs) -> Vec<Self> {
         let (gaps, safe) = (outbox.gaps(), outbox.gaps().safe_and_unfolded(stream));
@@ -166,10 +174,10 @@ impl Device {
                 // The folder has been salvaged since the session began.
                 return Err(OpenError::Damaged("outbox").into());
             }
-            let from = delivery.next.max(stream.folded);
+            let Run { after: from, last: to } = delivery.next_run(&self.record.outbox, stream);
             let own_token = self.tokens.at(stream.offset + from);
             let change = self.tokens.next_change(stream.offset + from) - stream.offset;
-            let (base, writes) = stream.read(disk, from, delivery.goal.min(change))?;
+            let (base, writes) = stream.read(disk, from, to.min(change))?;
             let granted = match deliveries.has_declined {
                 true => writes.updates.len(),
                 false => {

@@ -1,17 +1,18 @@
 //! A device's updates, with where each write ends.
 //!
-//! A batch ends between two writes, so a write must fit in any batch, even on a link that drops. In a
-//! call that is larger, each update is a write of its own.
+//! A batch ends between two writes, so a write must fit in one request, even behind a proxy that takes
+//! only 128 KB.
 //!
 //! Invariant: the ends are fixed when the call is made. So every copy of the folder sends the same writes.
 
-use driftwood_flow::App;
-
-use super::allowance;
 use crate::{Update, Updates, wire};
 
 /// About the most that one batch of updates takes on a link that drops.
 const SMALL_BATCH_BYTES: usize = 32 << 10;
+/// The most that one write takes as it is sent, with each key named once.
+const SENT_BYTES_MAX: usize = 96 << 10;
+/// The same as it is stored. With its pages' own bytes, it must be within what is read for one batch.
+const STORED_BYTES_MAX: usize = Updates::BYTES_MAX - (64 << 10);
 
 #[derive(Default)]
 pub(super) struct Writes {
@@ -21,11 +22,17 @@ pub(super) struct Writes {
 }
 
 impl Writes {
-    /// One call's updates: one write, if `role` may send that in a small batch under each of the `apps`.
-    pub fn of_call(updates: Vec<Update>, apps: [&App; 2], role: &str) -> Self {
+    /// Whether `updates` are small enough for one write.
+    pub fn can_be_one(updates: &[Update]) -> bool {
+        let batch = Updates::pack(updates).in_writes(&vec![true; updates.len()]);
+        batch.len() == updates.len()
+            && batch.encode().len() <= SENT_BYTES_MAX
+            && wire::size(&updates) <= STORED_BYTES_MAX
+    }
+
+    /// One call's updates: as one write if it `is_one`, or else each as its own.
+    pub fn of_call(updates: Vec<Update>, is_one: bool) -> Self {
         let count = updates.len();
-        let fits = |app| allowance::fitting(app, role, &updates) == count;
-        let is_one = count > 1 && small_len(&updates) == count && apps.into_iter().all(fits);
         Self { continued: (1..=count).map(|place| is_one && place < count).collect(), updates }
     }
 

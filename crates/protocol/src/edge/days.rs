@@ -1,11 +1,12 @@
 //! An edge's date, the date that the cluster agrees on, and the closing of old days.
 //!
-//! An edge whose clock is past the charter's date *votes* for its own, and hellos pass the votes on.
+//! An edge whose clock has reached the charter's date *votes* for its own, and hellos pass the votes on.
 //! Whoever holds votes of a majority of all the edges raises the charter's date to the least of them.
 //! That date is part of the era, so no edge takes totals that lack a day before it has closed that day.
+//! It is only a lower bound. So it overrules a device's clock only while a majority votes for that very date.
 //!
 //! Invariant: the charter's date is one that most clocks had reached within the same few seconds.
-//! Cost: a bit for each edge in each hello, for a few rounds a day, and then a pass over the totals.
+//! Cost: a few bits for each edge in each hello, and a pass over the totals once a day.
 
 use std::collections::BTreeMap;
 
@@ -77,12 +78,21 @@ impl Clocks {
     fn count(&mut self, me: EdgeId, charter: &Charter, now: Millis) -> Option<Date> {
         let lapses_at = now + 1000 * Millis::from(VOTE_LIFE_S);
         self.votes.extend(self.own.map(|date| (me, Vote { date, lapses_at })));
-        self.votes.retain(|_, vote| now < vote.lapses_at && Some(vote.date) > charter.date);
+        self.votes.retain(|_, vote| now < vote.lapses_at && Some(vote.date) >= charter.date);
         let dates = charter.layout.edges().map(|edge| Some(self.votes.get(&edge)?.date));
         let mut dates = Vec::from_iter(dates);
         // An edge that has not voted sorts first, so it counts against, whether it is in reach or not.
         dates.sort_unstable();
-        *dates.iter().nth_back(dates.len() / 2)?
+        dates.iter().nth_back(dates.len() / 2)?.filter(|&date| Some(date) > charter.date)
+    }
+
+    /// Whether its own clock gives the charter's date, and so do those of a majority of all the edges.
+    fn confirm(&self, me: EdgeId, charter: &Charter) -> bool {
+        let agrees =
+            |edge: &EdgeId| *edge == me || self.votes.get(edge).map(|it| it.date) == self.own;
+        self.own.is_some()
+            && self.own == charter.date
+            && 2 * charter.layout.edges().filter(agrees).count() > charter.layout.edges().count()
     }
 }
 
@@ -96,7 +106,7 @@ impl Edge {
 
     fn show_date(&mut self) {
         let agreed = self.charter().date;
-        self.state.is_date_confirmed = agreed.is_some() && self.clocks.own == agreed;
+        self.state.is_date_confirmed = self.clocks.confirm(self.identity.seat, self.charter());
         self.state
             .edits
             .latest
@@ -109,6 +119,7 @@ impl Edge {
             return;
         }
         let date = self.clocks.count(self.identity.seat, &self.state.amendments.charter, now);
+        self.state.is_date_confirmed = self.clocks.confirm(self.identity.seat, self.charter());
         if date.is_some() && !self.identity.catching_up {
             self.amend(&Charter { date, ..Charter::default() }, now, disk);
         }

@@ -190,6 +190,16 @@ fn a_reply_that_is_read_days_later_leaves_a_right_clock_alone() {
 }
 
 #[test]
+fn one_slow_clock_that_is_cut_off_corrects_no_phone() {
+    let (mut cluster, mut phone) = (cluster(3), phone());
+    cluster.cut_off.insert(2);
+    set_clocks(&mut cluster, 0..2, 3);
+    day_at(&mut phone, 3, 0);
+    phone.sync(&mut cluster, 2);
+    assert_eq!(day_at(&mut phone, 3, 0), 3);
+}
+
+#[test]
 fn a_correction_ends_for_good_when_the_clock_is_put_right() {
     for put_right_on in [0, 4] {
         let (mut cluster, mut phone) = (cluster(3), phone());

@@ -3,7 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use driftwood_flow::{App, Claims, RelationId, TallyOp};
-use driftwood_protocol::{Caller, Durability, Request, Start, Tuning, Write, device::Device};
+use driftwood_protocol::{
+    Caller, Durability, Request, STORAGE_VERSION, Start, Tuning, Write, device::Device,
+};
 
 use crate::{cluster::Cluster, phone::Phone};
 
@@ -89,6 +91,23 @@ fn a_phone_writes_on_from_the_slices_of_earlier_claims() {
         }
         phone.update(APP.clone());
     });
+}
+
+#[test]
+fn a_phone_writes_on_from_a_set_whichever_copy_of_it_is_damaged() {
+    let downloads: fn(&[u8]) -> bool = |key| key[0] == 19;
+    for is_damaged in [downloads, |key| key[1..].starts_with(b"lengths")] {
+        reverses_what_it_has_seen("muted", |_, phone| {
+            let mut disk = phone.disk.clone();
+            let damaged = disk.0.iter_mut().filter(|(key, _)| is_damaged(key));
+            assert!(damaged.map(|(_, value)| std::mem::take(value).len()).sum::<usize>() > 0);
+            let (identity, strays) = (&phone.identity, Default::default());
+            let salvaged =
+                Device::salvage(APP.clone(), identity, STORAGE_VERSION, disk, &strays, None);
+            phone.disk = salvaged.unwrap().disk;
+            phone.update(APP.clone());
+        });
+    }
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use driftwood_flow::TallyOp;
 use driftwood_protocol::{
     MemoryStorage, STORAGE_VERSION, Updates,
-    device::{Device, Stage, Strays, WriteId},
+    device::{Device, DeviceError, Stage, Strays, WriteId},
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -44,6 +44,27 @@ fn a_batch_ends_between_two_writes() {
         assert!(phone.requests > 1);
         assert_eq!(cluster.settled_count(1), 60 * 999);
     }
+}
+
+#[test]
+fn a_call_is_sent_in_one_batch_or_else_refused() {
+    let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("a"));
+    let add = |campaign: i64| (id("impressions"), campaign.into(), TallyOp::Add(1));
+    let (disk, before) = (phone.disk.clone(), phone.device.status());
+    let too_many = phone.device.write(&mut phone.disk, std::iter::repeat_n(add(1), 50_001));
+    assert_eq!(too_many, Err(DeviceError::TooLarge));
+    let votes = ["a", "b"].map(|song| (id("votes"), song.into(), TallyOp::Add(60)));
+    assert_eq!(
+        phone.device.write(&mut phone.disk, votes),
+        Err(DeviceError::OverLimit("votes".into()))
+    );
+    assert!(phone.disk == disk && phone.device.status() == before);
+
+    phone.show_together(0..9000);
+    let session = phone.device.begin_sync().with_small_pieces(true);
+    let (exchange, _) = phone.send(&mut cluster, 0, &session);
+    let batch = Updates::decode(&exchange.request.uploads[0].updates).unwrap();
+    assert_eq!(batch.len(), 9000);
 }
 
 #[test]

@@ -167,6 +167,11 @@ impl Archive {
         self.applied.bytes += staged.bytes;
     }
 
+    /// Whether any download was applied after the first, or after the one that led to the snapshot.
+    pub fn has_grown(&self) -> bool {
+        self.snapshot.bytes.saturating_add(self.applied.bytes) > self.compact_bytes
+    }
+
     /// Whether a snapshot is due before the staged pieces and `last` are applied.
     pub fn would_bloat(&self, last: &[u8]) -> bool {
         let extents = [self.snapshot, self.applied, self.staged].into_iter();

@@ -76,15 +76,21 @@ impl Subscriptions {
         holder.set_claims(claims);
         holder.set_calendar(days::load(disk)?);
         let followed = version.as_ref().map_or(&app, |version| &version.app);
+        let mut dropped = Vec::new();
         for (archive, download_state) in Archive::list(disk)? {
             let relation = archive.relation();
             if app.get(relation).is_none() {
-                Subscription::erase_unknown(disk, [&app, followed], archive, download_state);
+                dropped.extend(Subscription::stored_levels(disk, archive, download_state));
+                Archive::new(relation).erase(disk);
                 continue;
             }
             let subscription =
                 Subscription::restore(disk, &mut holder, followed, archive, download_state);
             each.insert(relation, subscription.map_err(|_| OpenError::Damaged("view"))?);
+        }
+        // Only now does the holder know every tally, since the game's own file may lack some.
+        for ((tally, key), level) in each.keys().flat_map(|&it| source::levels(disk, it)) {
+            holder.raise(tally, &key, level);
         }
         let mut subscriptions = Self {
             holder,
@@ -95,6 +101,7 @@ impl Subscriptions {
             edge_lacks_file: false,
         };
         subscriptions.set_claims(disk, claims);
+        dropped.iter().for_each(|levels| subscriptions.take_over(disk, levels));
         if let Some(record) = disk.get(&Space::Views.key(&[WHOLE_FILE])) {
             // The game may have been updated since, and understand more of it.
             let file: SqlFile = stored::decode(&record).or(Err(OpenError::Damaged("version")))?;
@@ -131,6 +138,11 @@ impl Subscriptions {
 
     /// Holds `relation` from now on, unless it is held already.
     pub fn subscribe(&mut self, disk: &mut dyn Storage, relation: RelationId) {
+        self.hold(disk, relation);
+        self.keep_levels_in_use(disk);
+    }
+
+    fn hold(&mut self, disk: &mut dyn Storage, relation: RelationId) {
         let has_it = self.followed().get(relation).is_some();
         let app = if has_it { self.followed() } else { self.holder.app() }.clone();
         self.each
@@ -154,8 +166,11 @@ impl Subscriptions {
 
     /// An erased level that some row shows must be on the disk again, or the next start would go back.
     fn keep_levels_in_use(&mut self, disk: &mut dyn Storage) {
-        for (place, level) in self.each.values_mut().flat_map(Subscription::take_erased) {
-            self.erased.entry(place).or_default().merge(&level);
+        for levels in Vec::from_iter(self.each.values_mut().map(Subscription::take_erased)) {
+            self.keep_lengths(disk, &levels);
+            for (place, level) in levels {
+                self.erased.entry(place).or_default().merge(&level);
+            }
         }
         for subscription in self.each.values_mut().filter(|_| !self.erased.is_empty()) {
             subscription.keep_levels(disk, &mut self.holder, &self.erased);
@@ -163,23 +178,38 @@ impl Subscriptions {
     }
 
     /// Removes `relation` from `disk`. A holder cannot forget, so open the rest again.
-    ///
-    /// It keeps the lengths in the sets that `role` may write.
-    pub fn unsubscribe(mut self, disk: &mut dyn Storage, relation: RelationId, role: &str) {
+    pub fn unsubscribe(mut self, disk: &mut dyn Storage, relation: RelationId) {
         if let Some(subscription) = self.each.remove(&relation) {
-            let mut levels = subscription.levels(disk, &self.holder);
+            let levels = subscription.levels(disk, &self.holder);
             subscription.erase(disk);
-            let apps: [&App; 2] = [self.holder.app(), self.followed()];
-            levels.retain(|(set, _), _| apps.iter().any(|app| app.may_write(role, *set).is_some()));
-            set_lengths::keep(disk, apps, &levels);
+            self.take_over(disk, &levels);
         }
+    }
+
+    /// Of the `levels` of a download that has been erased, stores what other relations show and what writes need.
+    fn take_over(&mut self, disk: &mut dyn Storage, levels: &Levels) {
+        self.keep_lengths(disk, levels);
+        self.each.values_mut().for_each(|it| it.keep_levels(disk, &mut self.holder, levels));
+    }
+
+    /// Most were kept as they came, but not by an earlier release, nor from a review.
+    fn keep_lengths(&self, disk: &mut dyn Storage, levels: &Levels) {
+        set_lengths::keep(disk, [self.holder.app(), self.followed()], levels);
+    }
+
+    /// The levels of each download that can still be read from a damaged `disk`.
+    pub(crate) fn salvage_levels(disk: &mut dyn Storage) -> Vec<Levels> {
+        let heads = Archive::list(disk).into_iter().flatten();
+        heads
+            .filter_map(|(archive, state)| Subscription::stored_levels(disk, archive, state))
+            .collect()
     }
 
     /// Forgets all that was downloaded of `relation`, if it is held, but goes on holding it. Open again.
     pub fn empty(&mut self, disk: &mut dyn Storage, relation: RelationId) {
         if let Some(subscription) = self.each.remove(&relation) {
             subscription.erase(disk);
-            self.subscribe(disk, relation);
+            self.hold(disk, relation);
         }
     }
 
@@ -214,11 +244,6 @@ impl Subscriptions {
         levels
     }
 
-    /// The levels of earlier claims' slices, which the next start will lack.
-    pub(crate) fn erased_levels(&self) -> &BTreeMap<(RelationId, Key), Level> {
-        &self.erased
-    }
-
     /// For each slice that is held, the keys of tallies that it depends on.
     pub(crate) fn keys_of_slices(&self) -> Vec<KeysRead<'_>> {
         let sliced = self.each.values().filter(|it| it.is_sliced());
@@ -248,6 +273,11 @@ impl Subscriptions {
     /// Drops those pieces. Their downloads start again.
     pub fn drop_staged(&mut self, disk: &mut dyn Storage) {
         self.each.values_mut().filter(|it| it.has_staged()).for_each(|it| it.start_over(disk));
+    }
+
+    /// Takes a snapshot of each relation that has changed since its last. Says whether any has.
+    pub fn compact(&mut self, disk: &mut dyn Storage) -> bool {
+        self.each.values_mut().fold(false, |any, it| it.compact(disk, &self.holder) | any)
     }
 
     /// Whether `relation` is held.

@@ -1,27 +1,35 @@
-//! The lengths in `SET`s that a device has seen, and no longer holds.
+//! The lengths in `SET`s that a device has been sent, or has written.
 //!
 //! A write to a set is the next length of its key's history, so one that counted on from less than the
-//! device has seen would do nothing. These lengths are never shown, and no check claims them.
+//! device has seen would do nothing. These copies outlast the downloads, however those are dropped or
+//! damaged. They are never shown, and no check claims them.
 //!
-//! A key is stored as its hash. If two collide, a write counts on from the longer history, and still has its effect.
-//! Cost: about ten bytes a key, until its day closes. A write reads a 256th of its set's.
+//! A key is stored as a number. If two collide, a write counts on from the longer history, and still has its effect.
+//! Cost: two to ten bytes a key, until its day closes. A write reads a 256th of its set's.
 
 use std::collections::BTreeMap;
 
-use driftwood_flow::{App, Holder, Key, RelationId, TallyKind, Value};
+use driftwood_flow::{App, Holder, Key, RelationId, TallyKind, Value, ViewShape};
 use driftwood_lattice::{Lattice, Level};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::{slice::Levels, update::bound_key};
 use crate::{
     Storage,
+    download::{DownloadError, Item, Piece},
     storage::{Space, require},
     stored,
 };
 
-const PREFIX: &[u8] = b"lengths";
-
-type KeyHash = [u8; 8];
+/// How keys are numbered and stored.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Form {
+    /// By their hashes.
+    Hashed,
+    /// By the integers that they end in, as gaps. That shows the keys, so it is not for a slice's.
+    Dense,
+}
 
 /// The keys that share a record.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,61 +40,145 @@ struct Bucket {
     number: u8,
 }
 
-/// Keeps those of `levels` that are of sets in one of the `apps`. Call it before they leave the disk.
+/// By the numbers of their keys.
+type Lengths = BTreeMap<u64, Level>;
+
+/// Keeps those of `levels` that are of sets in one of the `apps`.
 pub(crate) fn keep<'a>(
     disk: &mut dyn Storage,
     apps: [&App; 2],
     levels: impl IntoIterator<Item = (&'a (RelationId, Key), &'a Level)>,
 ) {
-    let mut buckets = BTreeMap::<_, Vec<_>>::new();
-    for ((tally, key), level) in levels {
-        if let Some((bucket, hash)) = apps.iter().find_map(|app| Bucket::of(app, *tally, key)) {
-            buckets.entry(bucket).or_default().push((hash, *level));
+    let (mut buckets, mut forms) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for ((set, key), level) in levels {
+        let Some(app) = apps.iter().find(|app| is_set(app, *set)) else { continue };
+        let best = *forms.entry(*set).or_insert_with(|| Form::best_for(apps, *set));
+        let place = |form: Form| Some((form, form.place(app, *set, key)?));
+        if let Some((form, (bucket, number))) = place(best).or_else(|| place(Form::Hashed)) {
+            buckets.entry((form, bucket)).or_default().push((number, *level));
         }
     }
-    for (bucket, levels) in buckets {
-        let (mut kept, mut has_risen) = (bucket.read(disk), false);
-        for (hash, level) in levels {
-            has_risen |= kept.entry(hash).or_default().merge(&level);
+    for ((form, bucket), levels) in buckets {
+        let (mut kept, mut has_risen) = (form.read(disk, &bucket), false);
+        for (number, level) in levels {
+            has_risen |= kept.entry(number).or_default().merge(&level);
         }
         if has_risen {
-            disk.put(&bucket.key(), &stored::encode(&kept));
+            form.write(disk, &bucket, kept);
         }
     }
+}
+
+/// Keeps those that `piece` brings. It is of `relation`, as the first of the `apps` defines it.
+pub(super) fn keep_from_piece(
+    disk: &mut dyn Storage,
+    apps @ [app, _]: [&App; 2],
+    relation: RelationId,
+    piece: &Piece<'_>,
+) -> Result<(), DownloadError> {
+    if !app.variables_of(relation).into_iter().any(|it| is_set(app, it)) {
+        return Ok(());
+    }
+    let (shape, mut levels) = (ViewShape::of(app, relation).expect("it is held"), Levels::new());
+    piece.visit_without_removed_dots(|item| {
+        if let Item::Bound { tally, key, level } = item
+            && is_set(app, tally)
+            && let Some(key) = bound_key(&shape, tally, key)
+        {
+            levels.entry((tally, key)).or_default().merge(&level);
+        }
+    })?;
+    keep(disk, apps, &levels);
+    Ok(())
 }
 
 /// What is kept for `key`: the bottom, if nothing is or `tally` is no set.
 pub(crate) fn get(disk: &mut dyn Storage, app: &App, tally: RelationId, key: &Key) -> Level {
-    let kept = Bucket::of(app, tally, key).and_then(|(it, hash)| it.read(disk).remove(&hash));
-    kept.unwrap_or_default()
+    let forms = Form::ALL.into_iter().filter(|_| is_set(app, tally));
+    let kept = forms.filter_map(|form| {
+        let (bucket, number) = form.place(app, tally, key)?;
+        form.read(disk, &bucket).remove(&number)
+    });
+    kept.fold(Level::default(), |longest, level| longest.joined(&level))
 }
 
 /// Erases the lengths of the days that `holder` has closed.
 pub(super) fn erase_closed(disk: &mut dyn Storage, holder: &Holder) {
-    let (prefix, mut buckets) = (Space::Device.key(&[PREFIX]), Vec::new());
-    disk.scan(&prefix, &mut |name, _| buckets.push(stored::decode(&name[prefix.len()..]).ok()));
-    let buckets: Option<Vec<Bucket>> = require(buckets.into_iter().collect(), "set", disk);
-    for bucket in buckets.into_iter().flatten() {
-        if holder.has_closed(bucket.set, bucket.day.as_slice()) {
-            disk.delete(&bucket.key());
+    for form in Form::ALL {
+        let (prefix, mut buckets) = (form.prefix(), Vec::new());
+        disk.scan(&prefix, &mut |name, _| buckets.push(stored::decode(&name[prefix.len()..]).ok()));
+        let buckets: Option<Vec<Bucket>> = require(buckets.into_iter().collect(), "set", disk);
+        for bucket in buckets.into_iter().flatten() {
+            if holder.has_closed(bucket.set, bucket.day.as_slice()) {
+                disk.delete(&form.key(&bucket));
+            }
         }
     }
 }
 
-impl Bucket {
-    fn of(app: &App, set: RelationId, key: &Key) -> Option<(Self, KeyHash)> {
-        let relation = app.get(set).filter(|it| it.tally_kind() == Some(TallyKind::Set))?;
-        let day = key.first().filter(|_| relation.is_partitioned()).cloned();
-        let hash = xxh3_64(&stored::encode(key)).to_le_bytes();
-        Some((Self { set, day, number: hash[0] }, hash))
+fn is_set(app: &App, tally: RelationId) -> bool {
+    app.get(tally).is_some_and(|it| it.tally_kind() == Some(TallyKind::Set) && !it.is_local())
+}
+
+impl Form {
+    const ALL: [Self; 2] = [Self::Hashed, Self::Dense];
+
+    fn best_for(apps: [&App; 2], set: RelationId) -> Self {
+        let slices_it = |app: &App| {
+            app.relations().any(|(id, _)| app.is_sliced(id) && app.variables_of(id).contains(&set))
+        };
+        if apps.into_iter().any(slices_it) { Self::Hashed } else { Self::Dense }
     }
 
-    fn read(&self, disk: &mut dyn Storage) -> BTreeMap<KeyHash, Level> {
-        let record = disk.get(&self.key()).map(|record| stored::decode(&record)).transpose();
-        require(record.ok(), "set", disk).flatten().unwrap_or_default()
+    /// The bucket and the number of `key`, if this form can have it.
+    fn place(self, app: &App, set: RelationId, key: &Key) -> Option<(Bucket, u64)> {
+        let (number, spread) = match self {
+            Self::Hashed => [xxh3_64(&stored::encode(key)); 2].into(),
+            Self::Dense => {
+                let (last, start) = key.split_last()?;
+                let number = xxh3_64(&stored::encode(&start)).wrapping_add_signed(last.as_int()?);
+                // Neighbours share a bucket, so that their gaps are small.
+                (number, xxh3_64(&(number >> 8).to_le_bytes()))
+            }
+        };
+        let day = key.first().filter(|_| app[set].is_partitioned()).cloned();
+        Some((Bucket { set, day, number: spread as u8 }, number))
     }
 
-    fn key(&self) -> Vec<u8> {
-        Space::Device.key(&[PREFIX, &stored::encode(self)])
+    fn read(self, disk: &mut dyn Storage, bucket: &Bucket) -> Lengths {
+        let Some(record) = disk.get(&self.key(bucket)) else { return Lengths::new() };
+        let lengths = match self {
+            Self::Hashed => stored::decode(&record).map(|hashes: Vec<_>| {
+                hashes.into_iter().map(|(hash, level)| (u64::from_le_bytes(hash), level)).collect()
+            }),
+            Self::Dense => stored::decode(&record).map(|gaps: Vec<_>| {
+                let step = |number: &mut u64, (gap, up)| {
+                    *number = number.wrapping_add(gap);
+                    Some((*number, Level { up, down: 0 }))
+                };
+                gaps.into_iter().scan(0, step).collect()
+            }),
+        };
+        require(lengths.ok(), "set", disk).unwrap_or_default()
+    }
+
+    fn write(self, disk: &mut dyn Storage, bucket: &Bucket, lengths: Lengths) {
+        let hash = |(number, level): (u64, Level)| (number.to_le_bytes(), level);
+        let gap = |before: &mut u64, (number, level): (u64, Level)| {
+            Some((number - std::mem::replace(before, number), level.up))
+        };
+        let record = match self {
+            Self::Hashed => stored::encode(&BTreeMap::from_iter(lengths.into_iter().map(hash))),
+            Self::Dense => stored::encode(&Vec::from_iter(lengths.into_iter().scan(0, gap))),
+        };
+        disk.put(&self.key(bucket), &record);
+    }
+
+    fn prefix(self) -> Vec<u8> {
+        Space::Device.key(&[if self == Self::Hashed { b"lengths" } else { b"dense lengths" }])
+    }
+
+    fn key(self, bucket: &Bucket) -> Vec<u8> {
+        [&self.prefix()[..], &stored::encode(bucket)].concat()
     }
 }

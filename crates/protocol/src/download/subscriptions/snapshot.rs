@@ -64,6 +64,22 @@ pub(super) fn write(
     names.follow_snapshot(&is_used, spares.unwrap_or_default());
 }
 
+/// The same between two downloads, with no spares. Nothing may be staged.
+pub(super) fn write_alone(
+    disk: &mut dyn Storage,
+    archive: &mut Archive,
+    edition: Edition,
+    state: &ViewState,
+    names: &mut Names,
+) {
+    write(disk, archive, state, names, &Survey::default(), false);
+    // Only the piece after a snapshot says which edition both are of.
+    let header = Header::bare(edition.relation, Seen::Also(DotSet::new()));
+    let empty = Writer::default().finish(&header, &Codebook::default()).concat();
+    archive.stage(disk, &Request::first(edition, Cursor::default(), PIECE_BYTES), &empty);
+    archive.apply();
+}
+
 struct Snapshot<'a> {
     disk: &'a mut dyn Storage,
     archive: &'a mut Archive,

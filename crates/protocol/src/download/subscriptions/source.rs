@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_flow::{App, Holder, Key, RelationId};
+use driftwood_flow::{App, Key, RelationId};
 use driftwood_lattice::{Lattice, Level};
 use serde::{Deserialize, Serialize};
 
@@ -64,19 +64,17 @@ pub(super) fn forget_levels_if(
     }
 }
 
-/// The application that `relation` is read by, which is often one of those `known`. Raises
-/// `holder` to the levels that were kept.
-pub(super) fn load<'a>(
+/// The application that `relation` is read by, which is often the `followed` one or the game's `own`.
+pub(super) fn load(
     disk: &mut dyn Storage,
     relation: RelationId,
-    known: impl IntoIterator<Item = &'a Arc<App>>,
-    holder: &mut Holder,
+    followed: &Arc<App>,
+    own: &Arc<App>,
 ) -> Result<Arc<App>, DownloadError> {
-    let StoredSource { sql, levels } = read(disk, relation).ok_or(DownloadError::Malformed)?;
-    levels.iter().for_each(|((tally, key), level)| holder.raise(*tally, key, *level));
+    let StoredSource { sql, .. } = read(disk, relation).ok_or(DownloadError::Malformed)?;
     // A program that was built without SQL has fetched nothing under its own application.
-    let known = known.into_iter().find(|app| app.source() == sql);
-    let known = known.or(sql.is_empty().then(|| holder.app())).cloned();
+    let known = [followed, own].into_iter().find(|app| app.source() == sql);
+    let known = known.or(sql.is_empty().then_some(own)).cloned();
     let app = known.or_else(|| crate::version::compile(&sql).ok());
     app.filter(|app| app.get(relation).is_some()).ok_or(DownloadError::Malformed)
 }

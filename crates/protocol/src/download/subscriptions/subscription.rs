@@ -105,7 +105,7 @@ impl Subscription {
         mut download_state: DownloadState,
     ) -> Result<Self, DownloadError> {
         let (own, relation) = (holder.app().clone(), archive.relation());
-        let app = source::load(disk, relation, [followed, &own], holder)?;
+        let app = source::load(disk, relation, followed, &own)?;
         // An earlier release may have planned the view in another way. Its rows show until the new
         // edition is whole, as after a change of the SQL.
         let first_plan = (archive.applied_edition(disk).filter(|&it| !app.has_edition(it)))
@@ -275,22 +275,16 @@ impl Subscription {
         self.archive.erase(disk);
     }
 
-    /// The same for the download of a relation that the game no longer has. The lengths in the sets of `apps` stay.
-    pub fn erase_unknown(
+    /// The [levels](Self::levels) of a download that is not held, if it can be read.
+    pub fn stored_levels(
         disk: &mut dyn Storage,
-        apps: [&App; 2],
         archive: Archive,
         download_state: DownloadState,
-    ) {
-        let relation = archive.relation();
-        if let Some(app) = source::compile(disk, relation) {
-            let mut holder = Holder::new(app.clone());
-            if let Ok(it) = Self::restore(disk, &mut holder, &app, archive, download_state) {
-                let levels = it.levels(disk, &holder);
-                set_lengths::keep(disk, apps, &levels);
-            }
-        }
-        Archive::new(relation).erase(disk);
+    ) -> Option<Levels> {
+        let app = source::compile(disk, archive.relation())?;
+        let mut holder = Holder::new(app.clone());
+        let subscription = Self::restore(disk, &mut holder, &app, archive, download_state).ok()?;
+        Some(subscription.levels(disk, &holder))
     }
 
     /// The bounds of its state, and those that are kept beside it.
@@ -331,6 +325,7 @@ impl Subscription {
         bytes: &[u8],
     ) -> Result<Progress, DownloadError> {
         let piece = Piece::decode(request, bytes)?;
+        set_lengths::keep_from_piece(disk, [&self.source, holder.app()], request.relation, &piece)?;
         self.asking.open = None;
         if let Some(edits) = piece.edits_of_other_edition() {
             // An answer to a later round leaves out the removals that are only staged.
@@ -588,6 +583,27 @@ impl Subscription {
             archive.unstage(disk);
         }
         Ok(is_kept)
+    }
+
+    /// Keeps only what is alive, and starts any download again. Says whether there was cause to.
+    pub fn compact(&mut self, disk: &mut dyn Storage, holder: &Holder) -> bool {
+        let relation = self.archive.relation();
+        // In these cases the holder does not have all that the applied pieces say.
+        let is_partial = self.withdrawn.is_some() || OldOverlay::exists(disk, relation);
+        let is_due = self.archive.has_grown() && !is_partial;
+        let Some(edition) = self.archive.applied_edition(disk).filter(|_| is_due) else {
+            return false;
+        };
+        self.start_over(disk);
+        snapshot::write_alone(
+            disk,
+            &mut self.archive,
+            edition,
+            holder.state(relation),
+            &mut self.names,
+        );
+        self.archive.save(disk, &self.download_state);
+        true
     }
 
     fn unstage(&mut self, disk: &mut dyn Storage) {
