@@ -27,12 +27,22 @@ Up to 1,024 numbers in a short message, and up to 12 MB of memory. These are bou
 
 We first left comparisons without that bound, as rare. In a split they are not, and 200 edges then [stalled](stall-after-a-split.md).
 
+## Long messages, and restarts
+
+At first a message of over 256 cells had no shares, and none was on disk. Independent checks of totals and of load showed both: `wide-batch-brings-a-total-without-its-shares`,
+`own-sides-adds-are-hidden-after-a-wide-read` and `restart-forgets-the-shares-of-a-total`.
+
+A higher bound for each message would bring the stall back, and would not help: a few hundred changed cells spoil every bucket, so an answer then has all the cells there are.
+But a share matters only until the reports of its parts have arrived. So a long message has the shares of the cells that have risen in the last 8 to 16 s.
+A quota bounds the work: 131,072 shares at once, and 4,000 more each second. Reports and comparisons may use an eighth, which leaves the rest for the messages that overtake them.
+
+Shares go into the log of totals, where an earlier release skips them. That costs a record for each message with a new share. Neither cost was measured under load.
+
 ## What is left
 
 Adds can still be hidden until a split heals, though never for good, where a total came without its shares or they are forgotten:
 
-- It came in a message of over 256 cells or 1,024 shares. Reports of the parts leave at about the same time, so after one split that is about a round's adds. It is more if an edge changes sides.
-- Its edge restarted before it had passed them on, or has since heard 131,072 others.
+- Its sender had used up its quota, as it does throughout a storm. Reports of the parts leave at about the same time, so after one split that is about a round's adds. It is more if an edge changes sides.
+  `known_issue_totals_beyond_the_quota_of_shares_hide_a_sides_adds` shows it.
+- Its edge has since heard 131,072 other shares.
 - Its cell was contested, or its sender is of an earlier release.
-
-An independent check of the fix showed the first two: `wide-batch-brings-a-total-without-its-shares` and `restart-forgets-the-shares-of-a-total`.

@@ -39,13 +39,9 @@ Scripts that used a pact to make a lost total now lose the copy's disk too. One 
 ## What is left
 
 - An edge of an earlier release holds no copy. If only such edges are in reach, all is as before.
-- A wiped keeper waits only for its quorum. A copy elsewhere is offered every second, and adopted only if the keepers have folded nothing since. So it is too after `cluster stop-waiting`.
 - A sealed ledger gets no copy.
 - The spool follows the copy by a round trip. If both disks go within that, the edges count a write that the export lacks.
 - A late batch names the total that it is late for, and does not wait for a copy, since a keeper needs the batches before it can have the book.
 - When a side of two meets a third edge, a mixed write's edits and its book travel apart, for about a round trip.
 
-An independent check of the fix showed the second of these in two ways: `retiring-a-lost-pair-ignores-the-third-copy` and `stop-waiting-strands-the-third-copy`. It also found two bugs that the fix has caused. We keep the fix, since the old bug lost counts for good.
-
-- `stamp-from-a-pair-hides-its-own-add`: a stamp has no prior at all from a bare book, though most of it may be on three disks. A cure needs the totals as of the last copy.
-- `old-stand-in-keeps-every-batch-of-a-pact`: a carrier of `2c0f1acd` ignores `is_copied`. To tell it "folded" on one keeper's word would break the model's first rule.
+An independent check of the fix found [four more bugs](third-copy-came-too-late.md), two of which it had caused.

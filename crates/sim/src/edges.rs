@@ -92,7 +92,7 @@ pub(super) struct Process {
     /// If so, what requests wrote in that transaction after it had heard that the cluster has grown.
     wrote_since_alone: Vec<Contents>,
     /// While it catches up.
-    debt: Option<Debt>,
+    pub debt: Option<Debt>,
     /// It opened on a full disk, whose transaction stays open until there is room.
     pub is_frozen: bool,
     /// While it is frozen: a mate that has had more than it, and since when.

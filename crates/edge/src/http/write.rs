@@ -79,8 +79,9 @@ pub(super) async fn commit(
     let limit_bytes = service.commit_limit_bytes(&caller);
     let (CommitRequest { stamp, wait, token }, _charge) =
         service.receive_json(body, limit_bytes).await?;
-    let request = Request::Commit(service.open_stamp(&caller, &stamp)?, wait.into());
+    let stamp = service.open_stamp(&caller, &stamp)?;
     let earlier = service.reach(token).await?;
+    let request = Request::Commit(earlier.iter().fold(stamp, Stamp::after), wait.into());
     let response = match (service.inbox.request(request).await?, earlier) {
         (Response::Written(Durability::Safe, own), Some(earlier)) => {
             // A safe write shows here, so this edge's own edits stand for it.

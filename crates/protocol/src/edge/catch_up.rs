@@ -35,6 +35,8 @@ const PATIENCE_ROUNDS: u32 = 5;
 const LAPSE_ROUNDS: u32 = 4;
 /// The hops of an edge that is not in doubt, or has the state of one that is not.
 const WHOLE: u8 = u8::MAX;
+/// The pace of the totals that edits bring along.
+const TOTALS_PER_MS: usize = 100;
 /// What a question may draw.
 const REPLIES: [Topic; 2] = [Topic::Page, Topic::Answer];
 
@@ -80,6 +82,7 @@ struct Peer {
 /// What is kept of a peer's last answer.
 struct Answered {
     question: u64,
+    run: Option<u64>,
     disk_incarnation: u64,
     forebears: Forebears,
     has_more_forebears: bool,
@@ -138,6 +141,11 @@ impl CatchUp {
         self.answered(peer)
             .filter(|it| it.question > moment)
             .map(|it| (it.disk_incarnation, &it.forebears))
+    }
+
+    /// The same, but the run of `peer` that answered.
+    pub fn run_heard_since(&self, peer: EdgeId, moment: u64) -> Option<u64> {
+        self.answered(peer).filter(|it| it.question > moment)?.run
     }
 
     /// Forgets every question and answer: there are other edges to ask now, about other things.
@@ -385,13 +393,17 @@ impl CatchUp {
             return Ok(());
         }
         self.paging.take_if(|it| *it == from);
-        if !state.edits.on_missing(from, &answer.edits, io)? {
+        let is_void = answer.ledgers.iter().any(|it| state.ledgers.must_ask_again(from, it));
+        let needs_totals = !answer.after_counts.is_empty();
+        let has_edits =
+            !(is_void && needs_totals) && state.edits.on_missing(from, &answer.edits, io)?;
+        if is_void || !has_edits {
             self.requested.insert(from);
             return Ok(());
         }
-        if answer.ledgers.iter().any(|it| state.ledgers.must_ask_again(from, it)) {
-            self.requested.insert(from);
-            return Ok(());
+        if needs_totals {
+            state.edits.after_counts.note(&answer.after_counts, io.disk);
+            state.views.refresh();
         }
         state.tree.hear(&answer.totals, io.disk);
         state.own_adds.hear(&answer.bounds, &mut state.ledgers, &mut state.tree, io);
@@ -432,6 +444,7 @@ impl CatchUp {
         let absences = answer.absences.clone();
         peer.answered = Some(Answered {
             question: question.number,
+            run: io.links.run_of(from),
             disk_incarnation,
             forebears: answer.forebears.clone(),
             has_more_forebears,
@@ -441,6 +454,11 @@ impl CatchUp {
         });
         let must_ask_again = is_stuck || state.ledgers.awaited().any(|mate| mate == from);
         peer.rests_until = io.now + if must_ask_again { RETRY_MS } else { RETRY_MS / 20 };
+        if needs_totals {
+            // In a storm nearly all totals differ, and a client that writes in order must not have them sent without pause.
+            let totals: usize = answer.totals.iter().map(|(_, entries)| entries.capacity()).sum();
+            peer.rests_until += RETRY_MS.min((totals / TOTALS_PER_MS) as Millis);
+        }
         Ok(())
     }
 }
@@ -510,6 +528,7 @@ pub(super) fn answer(
             forebears: recent.unwrap_or_else(|| forebears.clone()),
             charter: state.amendments.unless(ask.charter_digest),
             edits,
+            after_counts: state.edits.missing_after_counts(&ask.edits),
             totals: Vec::new(),
             bounds: Bounds::default(),
             roll_call: state.roll_call.stage(),

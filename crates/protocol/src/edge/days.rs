@@ -60,9 +60,10 @@ impl Clocks {
             .collect()
     }
 
-    pub fn on_hello(&mut self, heard: &[DateVotes], layout: &Layout, now: Millis) {
+    /// A hello may have waited long, on its link or in this edge. So its votes age from `sent_after`.
+    pub fn on_hello(&mut self, heard: &[DateVotes], layout: &Layout, sent_after: Millis) {
         for DateVotes { date, life_s, seats } in heard {
-            let lapses_at = now + 1000 * Millis::from(VOTE_LIFE_S.min(*life_s));
+            let lapses_at = sent_after + 1000 * Millis::from(VOTE_LIFE_S.min(*life_s));
             let has_voted = |&seat: &u16| {
                 seats.get(usize::from(seat / 8)).is_some_and(|it| it >> (seat % 8) & 1 == 1)
             };

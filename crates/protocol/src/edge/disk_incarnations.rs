@@ -54,6 +54,10 @@ impl DiskIncarnations {
         self.0.contains_key(&seat)
     }
 
+    pub fn of(&self, seat: EdgeId) -> Option<u64> {
+        self.0.get(&seat).map(|entry| entry.disk_incarnation)
+    }
+
     /// Whether the seat is known to have had only one disk incarnation, and no promotion.
     pub fn is_first(&self, seat: EdgeId) -> bool {
         self.0.get(&seat).is_none_or(|entry| entry.rank <= 1 && entry.promotions == 0)

@@ -173,7 +173,9 @@ impl Edge {
                 if !self.identity.catching_up || self.catch_up.has_an_answer() {
                     self.reports.compare(from, &hello, tree, io);
                 }
-                self.clocks.on_hello(&hello.date_votes, &amendments.charter.layout, now);
+                if let Some(sent_after) = io.links.sent_after(from) {
+                    self.clocks.on_hello(&hello.date_votes, &amendments.charter.layout, sent_after);
+                }
                 self.silences.on_hello(from, &hello.silent);
                 // Such an edge may count this edge's copies as safe.
                 let is_needed = hello.counts_on_you && hello.hears_you && !is_retired;

@@ -70,7 +70,7 @@ pub(super) enum Message {
         edits: Vec<Bytes>,
         earlier: DotSet,
     },
-    /// "Some of what you want has left my log: [`Message::Ask`] for it."
+    /// "Some of what you want has left my log, or needs my totals: [`Message::Ask`] for it."
     Unlogged,
 
     /// "I hold these batches. Do you?"
@@ -252,6 +252,8 @@ pub(super) struct Answer {
     /// If it is not the asker's.
     pub charter: Option<Box<SentCharter>>,
     pub edits: Missing,
+    /// Those of them that [follow counts](super::edits::Order).
+    pub after_counts: DotSet,
     pub totals: Vec<(Node, Entries)>,
     /// What the sender's reads see beyond those.
     pub bounds: Bounds,

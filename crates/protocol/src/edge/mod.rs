@@ -275,6 +275,11 @@ impl Edge {
         {
             self.take_relayed_files(&sync.relay.edits, now, disk);
         }
+        if let Request::Commit(stamp, _) = &request
+            && clients::lacks_file(stamp, &self.state)
+        {
+            self.take_relayed_files(&stamp.origin.files, now, disk);
+        }
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
         self.clients.accept(id, request, &mut self.identity, &self.catch_up, &mut self.state, io);
     }
@@ -379,7 +384,13 @@ impl Edge {
     ) -> ReadToken {
         let cells = self.cells_read(relation, key);
         let token = reached.cloned().unwrap_or_default();
-        clients::reach::extend(token, cells.as_deref(), &self.identity, &mut self.state)
+        clients::reach::extend(
+            token,
+            cells.as_deref(),
+            &self.identity,
+            &mut self.state,
+            &self.links,
+        )
     }
 
     /// The cells that a read of `relation` depends on, under `key` or as a whole. `None` if it may be any.
@@ -401,6 +412,12 @@ impl Edge {
     pub fn join_read_tokens(&mut self, first: ReadToken, second: &ReadToken) -> ReadToken {
         let is_listed = second.totals.is_none() && second.more.batch.is_none();
         let cells = is_listed.then(|| Vec::from_iter(second.levels.keys().cloned()));
-        clients::reach::extend(first, cells.as_deref(), &self.identity, &mut self.state)
+        clients::reach::extend(
+            first,
+            cells.as_deref(),
+            &self.identity,
+            &mut self.state,
+            &self.links,
+        )
     }
 }

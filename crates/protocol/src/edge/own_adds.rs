@@ -24,8 +24,8 @@ use super::{
 };
 use crate::{Epoch, LedgerId, Storage, Updates, batch::BatchId};
 
-/// A stamp with more prior totals than this, which is 32 KB, has none.
-const PRIORS_MAX: usize = 4096;
+/// A stamp with more prior totals than this, which is 512 KB, has only those of the root.
+const PRIORS_MAX: usize = 1 << 16;
 /// How many of its latest stamps an edge remembers the priors of, and how many priors at most.
 const PREPARED_MAX: usize = 1024;
 const PREPARED_PRIORS_MAX: usize = 1 << 18;
@@ -61,6 +61,8 @@ pub(super) struct OwnAdd {
     priors: Baseline,
     /// A prepared stamp may come any number of times.
     is_prepared: bool,
+    /// Every disk that kept its ledger may have been lost since its priors were taken.
+    pub may_outlive_priors: bool,
 }
 
 #[derive(Default)]
@@ -100,11 +102,11 @@ impl Priors {
         epoch: Epoch,
         ledgers: &mut Ledgers,
         tree: &mut Tree,
-        disk: &mut dyn Storage,
+        io: &mut Io,
     ) -> Self {
-        let scopes = tree.scopes(ledger);
+        let mut scopes = tree.scopes(ledger);
         if scopes.len() * updates.cells().len() > PRIORS_MAX {
-            return Self::default();
+            scopes = vec![Scope::All];
         }
         let slots = Vec::from_iter(updates.cells().iter().map(|cell| tree.cells.find(&cell)));
         let known = Vec::from_iter(slots.iter().copied().flatten());
@@ -113,7 +115,7 @@ impl Priors {
                 Scope::Under(node) => (node, node),
                 Scope::All => (tree.shape.root(), tree.shape.root_with(ledger)),
             };
-            let mut totals = ledgers.durable_totals(held, &known, tree, disk).into_iter();
+            let mut totals = ledgers.durable_totals(held, &known, tree, io).into_iter();
             let totals = slots.iter().map(|slot| slot.and_then(|_| totals.next()).unwrap_or(0));
             (named, totals.map(u64::to_le_bytes).collect())
         };
@@ -219,7 +221,7 @@ impl OwnAdds {
             }
             (None, None) => Baseline::shown(id.ledger, updates, tree),
         };
-        Some(OwnAdd { id, slots, amounts, priors, is_prepared })
+        Some(OwnAdd { id, slots, amounts, priors, is_prepared, may_outlive_priors: false })
     }
 
     /// Has reads see an add. It `is_counted` if a keeper has raised this edge's totals by it. Returns the
@@ -232,7 +234,11 @@ impl OwnAdds {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Vec<Slot> {
-        let OwnAdd { id, slots, amounts, priors, is_prepared } = add;
+        let OwnAdd { id, slots, amounts, priors, is_prepared, may_outlive_priors } = add;
+        // The keeper has gathered what is left since. To bring back more would hide as many later adds.
+        if is_counted && may_outlive_priors {
+            return slots;
+        }
         let is_hidden = |&at: &usize| {
             let (slot, combine) = (slots[at], tree.cells.combine(slots[at]));
             let is_short =

@@ -34,6 +34,20 @@ pub(crate) struct More {
     pub edits: Option<EditsAt>,
     /// A write with too many numbers to list, which its edge did not show yet.
     pub batch: Option<Stamps>,
+    /// Follows the rest, since release 0.1.0 does not know it.
+    #[serde(skip)]
+    pub alternatives: Alternatives,
+}
+
+/// Other ways to tell that a token is reached. An edge that ignores them only refuses more.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Alternatives {
+    /// Further edges, each with a run of it that had all of `edits` but for the `unconfirmed`.
+    pub holders: Vec<(EdgeId, [u8; 8])>,
+    pub unconfirmed: DotSet,
+    /// The token's levels are those of the edge that stamped this batch, and may count writes that
+    /// are lost. An edge that reflects the batch needs only these, in the same order.
+    pub counted: Option<(Stamps, Vec<[u8; 8]>)>,
 }
 
 /// One set of edits, by its digest.
@@ -59,18 +73,29 @@ impl ReadToken {
     /// The most numbers that a token lists.
     pub(crate) const LEVELS_MAX: usize = 64;
 
+    /// Whether it stands for some number of a tally.
+    pub(crate) fn has_counts(&self) -> bool {
+        self.totals.is_some() || self.more.batch.is_some() || self.levels.values().any(|&it| it > 0)
+    }
+
     /// The token as bytes, whose length does not depend on its totals.
     pub fn encode(&self) -> Bytes {
         let padding = vec![0; stored::padding_for(self.levels.values().copied())];
-        let more = (*self.more != More::default()).then(|| stored::encode(&self.more));
-        [stored::encode(self), more.unwrap_or_default(), padding.into()].concat().into()
+        let more = (*self.more != More::default())
+            .then(|| (stored::encode(&self.more), stored::encode(&self.more.alternatives)));
+        let (more, alternatives) = more.unwrap_or_default();
+        [stored::encode(self), more, alternatives, padding.into()].concat().into()
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         let (mut token, rest): (Self, _) = stored::decode_front(bytes)?;
         if rest.iter().any(|&byte| byte != 0) {
-            token.more = stored::decode_padded(rest)?;
+            let (more, rest) = stored::decode_front(rest)?;
+            token.more = more;
+            if rest.iter().any(|&byte| byte != 0) {
+                token.more.alternatives = stored::decode_padded(rest)?;
+            }
         }
         if token.levels.len() <= Self::LEVELS_MAX { Ok(token) } else { Err(WireError::Malformed) }
     }

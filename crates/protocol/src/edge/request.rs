@@ -7,7 +7,7 @@ use driftwood_flow::{Changes, Claims, Edit, Key, RelationId, TallyOp};
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
-use super::own_adds::Priors;
+use super::{edits::Order, own_adds::Priors};
 use crate::{
     Cell, Charter, Doubts, EdgeId, LedgerId, ReadToken, Refusal, SyncRequest, Testimony, WireError,
     WriterId,
@@ -117,7 +117,7 @@ pub struct Stamp {
     pub(crate) edit: Option<Bytes>,
     #[serde(with = "crate::batch::in_stamp")]
     pub(crate) batch: Option<Box<Batch>>,
-    /// The edits that the stamping edge had. A read that reflects the write has them too. Beyond
+    /// The edits that the stamping edge had, which release 0.1.0 puts in the write's token. Beyond
     /// [`Self::SEEN_BYTES_MAX`] some are left out, though none that the write rests on.
     pub(crate) seen: DotSet,
     /// Those of them without which its edit might not show. It is safe only when they are.
@@ -132,6 +132,20 @@ pub struct Stamp {
     /// do without the file. Stamps of storage version 7 or earlier name none.
     #[serde(skip)]
     pub(crate) declarations: BTreeSet<u64>,
+    #[serde(skip)]
+    pub(crate) origin: Box<Origin>,
+    /// It belongs to one commit, and is not encoded.
+    #[serde(skip)]
+    pub(crate) order: Order,
+}
+
+/// How the cluster stood when a stamp was prepared. Stamps of release 0.1.0 do not say.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    /// The keepers of its batch's ledger, with their disk incarnations.
+    pub keepers: Vec<(EdgeId, [u8; 8])>,
+    /// The SQL files, encrypted as for a device that relays them. Empty if every edge had them.
+    pub files: Bytes,
 }
 
 impl Stamp {
@@ -140,6 +154,14 @@ impl Stamp {
     /// Abandoned stamps leave gaps in the set of edits, which must not make later stamps too long to commit.
     pub(crate) const SEEN_BYTES_MAX: usize = 512 << 10;
 
+    /// Has no edge show its edits without what `token` stands for, which the committing edge has
+    /// [reached](Request::Reach).
+    #[must_use]
+    pub fn after(self, token: &ReadToken) -> Self {
+        let order = if token.has_counts() { Order::AfterCounts } else { Order::AfterEdits };
+        Self { order, ..self }
+    }
+
     /// The stamp as bytes, whose length depends neither on totals nor on the lengths in a set.
     pub fn encode(&self) -> Bytes {
         let padding = stored::padding_for(self.levels.values().copied())
@@ -147,7 +169,8 @@ impl Stamp {
         let padding = vec![0; padding].into();
         let (rests_on, priors) = (stored::encode(&self.rests_on), stored::encode(&self.priors));
         let declarations = stored::encode(&self.declarations);
-        [stored::encode(self), rests_on, priors, declarations, padding].concat().into()
+        let origin = stored::encode(&self.origin);
+        [stored::encode(self), rests_on, priors, declarations, origin, padding].concat().into()
     }
 
     /// Reads what [`Self::encode`] wrote.
@@ -162,9 +185,10 @@ impl Stamp {
         let is_padding = |rest: &[u8]| rest.iter().all(|&byte| byte == 0);
         let (priors, rest) =
             if is_padding(rest) { (Priors::default(), rest) } else { stored::decode_front(rest)? };
-        let declarations =
-            if is_padding(rest) { BTreeSet::new() } else { stored::decode_padded(rest)? };
-        Ok(Self { rests_on, priors, declarations, ..stamp })
+        let (declarations, rest) =
+            if is_padding(rest) { (BTreeSet::new(), rest) } else { stored::decode_front(rest)? };
+        let origin = if is_padding(rest) { Box::default() } else { stored::decode_padded(rest)? };
+        Ok(Self { rests_on, priors, declarations, origin, ..stamp })
     }
 }
 

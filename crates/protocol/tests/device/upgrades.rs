@@ -311,6 +311,8 @@ fn stamps_and_tokens_outlive_their_version_and_wait_for_a_later_one() {
     assert_eq!(cluster.first_row(1, "campaigns")[4], 4.into());
 
     let late = prepare(&mut cluster, Row::new([&row[..], &[9.into()]].concat()));
+    // The stamp has its file with it, which this edge cannot open.
+    cluster.edge_mut(2).set_relay_keys(&RelayKeys::new(["a key that no other edge has"]));
     assert_eq!(cluster.try_ask(2, late.clone()).err(), Some(Refusal::BehindStamp));
     assert_eq!(cluster.try_ask(2, Request::Reach(token.clone())).err(), Some(Refusal::BehindToken));
     cluster.heal();
@@ -463,14 +465,19 @@ fn a_stamp_is_not_taken_for_another_variable_with_the_same_id() {
 }
 
 #[test]
-#[should_panic(expected = "an add is refused for want of a network: BehindStamp")]
-fn known_issue_a_cut_off_edge_refuses_a_stamp_for_a_variable_that_it_lacks() {
+fn a_cut_off_edge_takes_a_stamp_for_a_variable_that_it_lacks() {
     let (mut cluster, app) = (Cluster::with_campaigns(), file("-- Pinecrest", "--", CLICKS));
     cluster.cut_off.insert(2);
     cluster.apply(0, app.clone());
     let add = Write::Tally(app.find("clicks").unwrap(), 1.into(), TallyOp::Add(1));
     let commit = prepared(&mut cluster, vec![add]);
-    cluster.try_ask(2, commit).expect("an add is refused for want of a network");
+    cluster.try_ask(2, commit.clone()).expect("an add is refused for want of a network");
+    cluster.restart(2);
+    cluster.try_ask(0, commit).unwrap();
+    for _ in ["in the split", "after it"] {
+        assert_eq!(cluster.edge(2).replica().level(app.find("clicks").unwrap(), &1.into()).up, 1);
+        cluster.heal();
+    }
 }
 
 /// The two sets of `files_that_give_one_id_two_meanings_are_not_merged`.

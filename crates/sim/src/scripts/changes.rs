@@ -435,9 +435,10 @@ fn a_retired_edge_does_not_stop_while_only_it_knows_the_layout_that_lets_it() ->
     Ok(())
 }
 
-#[test]
-fn a_keeper_does_not_adopt_totals_that_lack_what_it_has_folded_since() -> Result<()> {
-    let mut world = settled(3)?;
+/// A returns with the only book that counts one add, and its successors have folded another. Says whether A
+/// must keep its book, and how many writers theirs has.
+fn meet_with_diverged_books(tuning: Tuning) -> Result<(bool, usize)> {
+    let mut world = settled_with(3, tuning)?;
     let first = world.add_at(A)?;
     world.run_for(7000)?;
     let routes = world.isolate(A);
@@ -449,11 +450,17 @@ fn a_keeper_does_not_adopt_totals_that_lack_what_it_has_folded_since() -> Result
     world.add_at(B)?;
     world.run_for(3000)?;
 
-    // Each side has the only totals that count one of the adds, and keeps them.
     world.network.mend(&routes);
     world.run_for(30_000)?;
-    assert!(world.has_on_disk(A, first));
-    assert_eq!(world.status(B).ledgers[0].writers, 1);
+    Ok((world.has_on_disk(A, first), world.status(B).ledgers[0].writers))
+}
+
+#[test]
+fn a_keeper_does_not_adopt_totals_that_lack_what_it_has_folded_since() -> Result<()> {
+    // Each side keeps its totals, unless the keeper still has the batches to add to the other's.
+    let without_logs = Tuning { retained_bytes: 0, ..Tuning::default() };
+    assert_eq!(meet_with_diverged_books(without_logs)?, (true, 1));
+    assert_eq!(meet_with_diverged_books(Tuning::default())?, (false, 2));
     Ok(())
 }
 

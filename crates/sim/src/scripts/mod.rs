@@ -16,6 +16,7 @@ mod gaps;
 mod healing;
 mod losses;
 mod once_failed;
+mod order;
 mod orphans;
 mod own_adds;
 mod packs;
@@ -774,12 +775,13 @@ fn the_token_of_a_write_covers_it_though_its_edge_was_cut_off_and_only_carried_i
         else {
             bail!("no token");
         };
-        assert_eq!(
-            world.ask(far, Request::Reach(token.clone()))?.err(),
-            Some(Refusal::BehindToken)
-        );
+        // A delete holds without the insert, so there it is the preparing edge that is behind.
+        let behind = if is_edit { A } else { far };
+        assert_eq!(world.refusal(behind, &token)?, Some(Refusal::BehindToken));
+        assert!(!world.read_edge(far)?.has_tracer(1));
         world.network.mend(&routes);
         world.run_for(5000)?;
+        assert_eq!(world.refusal(A, &token)?, None);
         world.ask(far, Request::Reach(token))??;
     }
     Ok(())

@@ -6,7 +6,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use super::*;
 
 /// Passes a total along by read tokens, splits the cluster, and has a whole ledger beside the last reader count more.
-fn split_behind_a_total(seed: u64, drops_shares: bool) -> Result<()> {
+/// So many `other_keys` rise together with the total.
+fn split_behind_a_total(seed: u64, drops_shares: bool, other_keys: i64) -> Result<()> {
     let rng = &mut StdRng::seed_from_u64(seed);
     let has_guests = seed.is_multiple_of(3);
     let edges = if has_guests { 8 } else { [9, 12, 15][rng.random_range(0..3)] };
@@ -21,6 +22,11 @@ fn split_behind_a_total(seed: u64, drops_shares: bool) -> Result<()> {
     };
 
     let readers = Vec::from_iter((0..3).map(|_| EdgeId(rng.random_range(0..edges))));
+    for keys in Vec::from_iter(0..other_keys).chunks(5000) {
+        let adds = keys.iter().copied().map(tokens::add).collect();
+        let request = Request::Write(slow::operator(), adds, Durability::Saved);
+        world.call(readers[0], request, Call::Operator(Job::Write(Vec::new())));
+    }
     add(&mut world, readers[0], 0, 100);
     world.run_for(100)?;
     for pair in readers.windows(2) {
@@ -57,15 +63,32 @@ fn split_behind_a_total(seed: u64, drops_shares: bool) -> Result<()> {
 
 #[test]
 fn an_add_on_one_side_of_a_split_shows_in_full_at_all_its_edges() {
-    let failure = |seed| Some(format!("{seed}: {}", split_behind_a_total(seed, false).err()?));
+    let failure = |seed| Some(format!("{seed}: {}", split_behind_a_total(seed, false, 0).err()?));
     let failures: Vec<_> = (0..90).into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]
+fn it_does_so_too_if_the_total_came_among_thousands() -> Result<()> {
+    (0..30)
+        .into_par_iter()
+        .try_for_each(|seed| split_behind_a_total(seed, false, 2000).context(seed))
+}
+
+#[test]
+#[should_panic(expected = "an add of 50")]
+fn known_issue_totals_beyond_the_quota_of_shares_hide_a_sides_adds() {
+    (0..30)
+        .into_par_iter()
+        .try_for_each(|seed| split_behind_a_total(seed, false, 140_000))
+        .unwrap();
+}
+
+#[test]
 fn without_shares_those_splits_hide_adds_in_tall_trees_and_beside_guests() {
     let is_hiding = |seed: &u64| {
-        split_behind_a_total(*seed, true).is_err_and(|why| why.to_string().contains("an add of 50"))
+        split_behind_a_total(*seed, true, 0)
+            .is_err_and(|why| why.to_string().contains("an add of 50"))
     };
     let hiding: Vec<_> = (0..90).into_par_iter().filter(is_hiding).collect();
     for has_guests in [false, true] {

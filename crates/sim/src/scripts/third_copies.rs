@@ -72,6 +72,64 @@ fn a_wiped_pair_folds_nothing_until_it_has_heard_the_holder_of_its_copy() -> Res
 }
 
 #[test]
+fn a_copy_that_comes_late_is_merged_with_what_the_keepers_have_folded_since() -> Result<()> {
+    for restarts in [false, true] {
+        let mut world = settled_with(4, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+        let routes = world.spread_a_total_of(2, &[C])?;
+        // The phone keeps this add, and sends it again. So it is in the copy, and in the new book too.
+        assert_eq!(world.add_and_visit(2, &[A])?, Stage::Safe);
+        world.run_for(10_000)?;
+        assert_eq!((world.holders_of_a_copy(), world.carriers()), (vec![D], vec![]));
+        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+        world.network.mend(&routes);
+        let away = world.isolate(D);
+        world.run_for(10_000)?;
+        for edge in [A, B] {
+            // The operator accepts that it lacks what D has shown.
+            world.node(edge).process.as_mut().context("it is down")?.debt = None;
+            world.request(edge, Request::StopWaiting)?;
+        }
+        assert_eq!(world.add_and_visit(1, &[A; 3])?, Stage::Folded);
+        [A, B, C].into_iter().filter(|_| restarts).for_each(|edge| world.kill(edge));
+        world.run_for(120_000)?;
+        assert_eq!(world.read_level(A, "impressions")?, 3, "the script has gone astray");
+        world.network.mend(&away);
+        world.run_for(30_000)?;
+        world.count_on_from_five()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stamp_from_a_side_of_two_has_the_total_that_three_keepers_had_folded() -> Result<()> {
+    for restarts in [false, true] {
+        let mut world = settled_with(6, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+        world.add_and_wait(A, 100)?;
+        world.spread_a_total_of(5, &[A, B])?;
+        assert_eq!(world.status(A).ledgers[0].behind, [C]);
+        [A].into_iter().filter(|_| restarts).for_each(|edge| world.kill(edge));
+        world.run_for(10_000)?;
+        let stamp = world.prepare_add(A, 30)?;
+        world.commit(D, &stamp)?;
+        assert_eq!(world.read_level(D, "impressions")?, 130);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stamp_brings_back_no_total_whose_every_disk_is_lost() -> Result<()> {
+    let mut world = settled(3)?;
+    world.add_and_wait(A, 100)?;
+    let stamp = world.prepare_add(A, 10)?;
+    [A, B, C].into_iter().for_each(|edge| world.wipe(edge));
+    world.run_for(10_000)?;
+    [B, B, C].into_iter().try_for_each(|edge| world.commit(edge, &stamp).map(drop))?;
+    world.add_and_wait(A, 30)?;
+    assert_eq!(world.impressions()?, [40; 3]);
+    Ok(())
+}
+
+#[test]
 fn a_copy_that_is_lost_is_made_again() -> Result<()> {
     let (mut world, routes) = folded_by_two(6, &[C])?;
     world.holders_of_a_copy().into_iter().for_each(|edge| world.wipe(edge));

@@ -6,11 +6,11 @@ use super::{slow::operator, *};
 
 const D: EdgeId = EdgeId(3);
 
-fn add(key: i64) -> Write {
+pub(super) fn add(key: i64) -> Write {
     Write::Tally(relation("impressions"), (100 + key).into(), TallyOp::Add(1))
 }
 
-fn note(id: i64) -> Write {
+pub(super) fn note(id: i64) -> Write {
     Write::Table(Edit::Insert { table: relation("notes"), row: Row::new([id.into(), id.into()]) })
 }
 
@@ -85,8 +85,11 @@ fn a_token_is_short_however_many_stamps_were_abandoned_and_still_stands_for_each
     world.run_for(5000)?;
     let routes = world.isolate(A);
     assert_eq!(world.refusal(C, &token)?, None);
-    // One in between does.
+    // With one in between, any other edge that had the token's edits can vouch for it.
     world.token_of_a_commit(C, abandoned.remove(0))?;
+    world.kill(C);
+    world.run_for(10_000)?;
+    assert_eq!(world.refusal(C, &token)?, None);
     world.network.mend(&routes);
     assert_eq!(world.refusal(C, &token)?, None);
     Ok(())

@@ -27,6 +27,7 @@ pub(super) use lookup::LookupMessage;
 use pace::Pace;
 use reach::{OpenReach, Reflected};
 use sync::OpenSync;
+pub(super) use write::lacks_file;
 use write::{Commit, OpenWrite};
 
 use super::{Io, State, catch_up::CatchUp, identity::Identity, tuning::REQUEST_MS};

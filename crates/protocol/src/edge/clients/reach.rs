@@ -4,7 +4,7 @@
 //! by value; for more, it names the edge that showed them, and the next edge asks that one.
 //!
 //! Invariant: a token is short. Dots with many gaps, which abandoned stamps leave, are named by a
-//! digest. A wide write that its edge does not show yet is named by its batch.
+//! digest, and by the edges that have them. A wide write that its edge does not show yet is named by its batch.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,8 +19,9 @@ use crate::{
         catch_up::CatchUp,
         identity::Identity,
         incarnation_history::Revision,
+        links::Links,
         message::{Message, Topic},
-        read_token::{EditsAt, TotalsAt},
+        read_token::{Alternatives, EditsAt, TotalsAt},
         tree::{Buckets, Node},
         tuning::DETOUR_MS,
     },
@@ -31,6 +32,8 @@ use crate::{
 const GAPS_MAX: usize = 256;
 /// And of up to this many authors, at ten bytes or more each.
 const AUTHORS_MAX: usize = 1500;
+/// It names so many further edges that have the dots which it cannot list, at ten bytes each.
+const HOLDERS_MAX: usize = 16;
 /// The keys that it lists take at most this much.
 const LEVELS_BYTES_MAX: usize = 8 << 10;
 /// How many batches an edge remembers that it reflects.
@@ -42,15 +45,24 @@ pub(in crate::edge) fn extend(
     cells: Option<&[Cell]>,
     identity: &Identity,
     state: &mut State,
+    links: &Links,
 ) -> ReadToken {
     token.version = token.version.max(state.amendments.version.id());
     let revision = state.revision();
-    token.more.edits = abridge(state.edits.seen(), Some((identity.seat, revision)));
+    token.more.edits = abridge(state.edits.seen(), (identity.seat, revision));
+    if std::mem::take(&mut token.more.alternatives).counted.is_some() {
+        token.levels.iter_mut().for_each(|(cell, level)| *level = state.tree.total(cell));
+    }
     match token.more.edits {
-        Some(_) => token.seen = DotSet::default(),
+        Some(_) => {
+            token.seen = DotSet::default();
+            token.more.alternatives = other_holders(state.edits.seen(), links);
+        }
         None => _ = token.seen.merge(state.edits.seen()),
     }
-    match cells {
+    // This edge has the totals that the token names by another edge, and takes that one's place.
+    let is_listed = token.totals.is_none() && token.more.batch.is_none();
+    match cells.filter(|_| is_listed) {
         Some(cells) if can_list(token.levels.keys().chain(cells)) => {
             let open = cells.iter().filter(|cell| !state.tree.cells.is_closed(cell));
             token.levels.extend(open.map(|cell| (cell.clone(), state.tree.total(cell))));
@@ -67,28 +79,43 @@ pub(in crate::edge) fn extend(
     token
 }
 
-/// The token of a write. If it was stamped elsewhere, this edge may lack some of what the stamping
-/// edge had `seen`, and may not show the `levels` that its `batch` leads to.
+/// The peers that have all of `seen`, but for a few dots that can be listed.
+fn other_holders(seen: &DotSet, links: &Links) -> Alternatives {
+    let lacks = links.confirmations.edits().map(|(peer, held)| (peer, seen.difference(held)));
+    let (mut lacks, mut others) = (Vec::from_iter(lacks), Alternatives::default());
+    lacks.sort_by_key(|(_, lacked)| lacked.runs().len());
+    for (peer, lacked) in lacks.into_iter().take(HOLDERS_MAX) {
+        let unconfirmed = lacked.joined(&others.unconfirmed);
+        // One holder is worth a long token. Further ones are not.
+        let runs_max = if others.holders.is_empty() { AUTHORS_MAX } else { GAPS_MAX };
+        if let Some(run) = links.run_of(peer).filter(|_| unconfirmed.runs().len() <= runs_max) {
+            others.holders.push((peer, run.to_le_bytes()));
+            others.unconfirmed = unconfirmed;
+        }
+    }
+    others
+}
+
+/// The token of a write. If it was stamped elsewhere, this edge may not show its `dots` yet, nor the
+/// `levels` that its `batch` led to there.
 pub(super) fn of_write(
-    seen: &DotSet,
+    dots: &DotSet,
     levels: &BTreeMap<Cell, u64>,
     batch: Option<BatchId>,
     identity: &Identity,
     state: &mut State,
+    links: &Links,
 ) -> ReadToken {
     let cells = Vec::from_iter(levels.keys().cloned());
-    let mut token = extend(ReadToken::default(), Some(&cells), identity, state);
-    let lacking = seen.difference(state.edits.seen());
-    if abridge(&lacking, None).is_none() {
-        token.seen.merge(&lacking);
-    } else {
-        let all = DotSet::join_all([seen, state.edits.seen()]);
-        token.more.edits = abridge(&all, None);
-        token.seen = if token.more.edits.is_some() { DotSet::default() } else { all };
-    }
+    let mut token = extend(ReadToken::default(), Some(&cells), identity, state, links);
+    // No edge shows those without the edits that they rest on, unless these are lost.
+    token.seen.merge(&dots.difference(state.edits.seen()));
     let unshown = levels.iter().filter(|&(cell, &level)| state.tree.total(cell) < level);
     if can_list(unshown.clone().map(|(cell, _)| cell)) {
+        let batch = batch.filter(|_| unshown.clone().next().is_some());
         token.levels.extend(unshown.map(|(cell, &level)| (cell.clone(), level)));
+        let shown = token.levels.keys().map(|cell| state.tree.total(cell).to_le_bytes());
+        token.more.alternatives.counted = batch.map(|it| (it.stamps(), shown.collect()));
     } else {
         token.more.batch = batch.map(BatchId::stamps);
     }
@@ -105,7 +132,7 @@ fn can_list<'a>(cells: impl Iterator<Item = &'a Cell> + Clone) -> bool {
 }
 
 /// `None` if the dots are few enough to list.
-fn abridge(dots: &DotSet, holder: Option<(EdgeId, Revision)>) -> Option<EditsAt> {
+fn abridge(dots: &DotSet, holder: (EdgeId, Revision)) -> Option<EditsAt> {
     if dots.runs().len() <= GAPS_MAX {
         return None;
     }
@@ -115,7 +142,7 @@ fn abridge(dots: &DotSet, holder: Option<(EdgeId, Revision)>) -> Option<EditsAt>
         return None;
     }
     let ends = has_few_authors.then(|| ends.into_values().collect());
-    Some(EditsAt { ends, digest: digest(dots), holder })
+    Some(EditsAt { ends, digest: digest(dots), holder: Some(holder) })
 }
 
 fn digest(dots: &DotSet) -> u64 {
@@ -161,12 +188,15 @@ pub(super) struct OpenReach {
     since: u64,
     /// When to ask the keepers of the token's batch next.
     ask_at: Millis,
+    /// How many of the further holders of its edits have been asked, and when to ask the next.
+    holders_asked: usize,
+    next_holder_at: Millis,
 }
 
 impl OpenReach {
     pub fn start(mut token: ReadToken, catch_up: &CatchUp, state: &mut State) -> Self {
         token.totals.take_if(|at| at.digest == totals_digest(state));
-        Self { token, since: catch_up.moment(), ask_at: 0 }
+        Self { token, since: catch_up.moment(), ask_at: 0, holders_asked: 0, next_holder_at: 0 }
     }
 
     /// `Ok` once reads are at or above the token, and until then what is in the way.
@@ -189,11 +219,31 @@ impl OpenReach {
             )?;
         }
         if let Some(edits) = &self.token.more.edits {
-            self.reach_edits(edits, identity, catch_up, state)?;
+            if let Err(refusal) = self.reach_edits(edits, identity, catch_up, state)
+                && !self.has_heard_a_holder(identity.seat, catch_up, state, io)
+            {
+                // The issuer's fate is not the last word while another holder may answer.
+                let mut holders = self.token.more.alternatives.holders.iter().map(|it| it.0);
+                let is_unheard =
+                    |it| it != identity.seat && catch_up.run_heard_since(it, self.since).is_none();
+                let is_open =
+                    matches!(refusal, Refusal::IssuerReplaced(_)) && holders.any(is_unheard);
+                return Err(if is_open { Refusal::BehindToken } else { refusal });
+            }
             self.token.more.edits = None;
         }
         let is_unreflected = |it: &BatchId| !reflected.0.contains(it) && !has_counted(*it, state);
-        if let Some(batch) = self.token.more.batch.map(BatchId::from).filter(is_unreflected) {
+        let has_level = |(cell, level): (&Cell, u64)| {
+            state.tree.total(cell) >= level || state.tree.cells.is_closed(cell)
+        };
+        let ReadToken { version, seen, levels, more, .. } = &self.token;
+        let (mut has_levels, mut batch) =
+            (levels.iter().map(|(cell, &level)| (cell, level)).all(has_level), more.batch);
+        if !has_levels && let Some((counted, lower)) = &more.alternatives.counted {
+            let lower = lower.iter().copied().map(u64::from_le_bytes);
+            (has_levels, batch) = (levels.keys().zip(lower).all(has_level), Some(*counted));
+        }
+        if let Some(batch) = batch.map(BatchId::from).filter(is_unreflected) {
             if self.ask_at <= io.now {
                 self.ask_at = io.now + DETOUR_MS;
                 let keepers = state.ledgers.keepers_to_try(batch.ledger, io).into_iter();
@@ -203,16 +253,40 @@ impl OpenReach {
             }
             return Err(Refusal::BehindToken);
         }
-        let ReadToken { version, seen, levels, .. } = &self.token;
-        let has_levels = levels.iter().all(|(cell, &level)| {
-            state.tree.total(cell) >= level || state.tree.cells.is_closed(cell)
-        });
         let has_version = *version <= state.amendments.version.id();
         if has_version && has_levels && state.edits.seen().covers(seen) {
             Ok(())
         } else {
             Err(Refusal::BehindToken)
         }
+    }
+
+    /// Whether this edge has the token's edits by the word of an edge other than its issuer. If not, it
+    /// asks them in turn, those on live links first.
+    fn has_heard_a_holder(
+        &mut self,
+        me: EdgeId,
+        catch_up: &mut CatchUp,
+        state: &State,
+        io: &Io,
+    ) -> bool {
+        let Alternatives { holders, unconfirmed, .. } = &self.token.more.alternatives;
+        let is_heard = |&(edge, run): &(EdgeId, [u8; 8])| {
+            let own = (edge == me).then(|| io.links.run());
+            own.or(catch_up.run_heard_since(edge, self.since)) == Some(u64::from_le_bytes(run))
+        };
+        if holders.iter().any(is_heard) {
+            return state.edits.seen().covers(unconfirmed);
+        }
+        if self.next_holder_at <= io.now {
+            let mut edges = Vec::from_iter(holders.iter().map(|it| it.0).filter(|&it| it != me));
+            edges.sort_by_key(|&it| !io.links.is_fresh(it, io.now));
+            // Twice as many each time, since a request has only three turns.
+            let asked = 2 * self.holders_asked + 1;
+            edges.iter().take(asked).skip(self.holders_asked).for_each(|&it| catch_up.request(it));
+            (self.holders_asked, self.next_holder_at) = (asked, io.now + DETOUR_MS);
+        }
+        false
     }
 
     fn reach_edits(

@@ -23,7 +23,7 @@ use crate::{
     edge::{
         Io, State,
         durability::{is_awaited, would_recover},
-        edits::entwine,
+        edits::{Order, entwine},
         identity::Identity,
         links::{Links, Written},
         message::Message,
@@ -49,8 +49,7 @@ pub(super) struct OpenWrite {
     own_dots: DotSet,
     /// Its own edits, and the earlier ones that they rest on.
     dots: DotSet,
-    /// What a read must have reached to reflect it. An edge that only carries it may not have.
-    seen: DotSet,
+    /// What its cells came to at the edge that stamped it.
     levels: BTreeMap<Cell, u64>,
     /// It is safe only with the batches that this edge took before it.
     batches_before: u64,
@@ -81,9 +80,19 @@ pub(super) fn stamp(
     let mut author = identity.author.clone();
     let app = state.edits.latest.app().digest();
     let (seen, rests_on) = (state.edits.seen().clone(), DotSet::default());
-    let (priors, declarations) = Default::default();
-    let mut stamp =
-        Stamp { app, edit: None, batch: None, seen, rests_on, levels, priors, declarations };
+    let (priors, declarations, origin, order) = Default::default();
+    let mut stamp = Stamp {
+        app,
+        edit: None,
+        batch: None,
+        seen,
+        rests_on,
+        levels,
+        priors,
+        declarations,
+        origin,
+        order,
+    };
     if !edits.is_empty() {
         let may_travel = commit == Commit::PerhapsLater || !updates.is_empty();
         let prepared = state.edits.prepare(&mut author, &edits, may_travel)?;
@@ -110,7 +119,11 @@ pub(super) fn stamp(
         if commit == Commit::PerhapsLater {
             let epoch = restoration(state);
             stamp.priors =
-                Priors::take(home, &packed, epoch, &mut state.ledgers, &mut state.tree, io.disk);
+                Priors::take(home, &packed, epoch, &mut state.ledgers, &mut state.tree, io);
+            let disks = state.roll_call.disk_incarnations();
+            let keepers = state.amendments.charter.layout.keepers(home).iter();
+            stamp.origin.keepers =
+                keepers.filter_map(|&it| Some((it, disks.of(it)?.to_le_bytes()))).collect();
             state.own_adds.note_prepared(batch.id, &packed, &state.tree);
         }
         stamp.batch = Some(batch.into());
@@ -120,6 +133,7 @@ pub(super) fn stamp(
         let written = edits.iter().map(Edit::table).chain(updates.iter().map(|it| it.cell.tally));
         let digest = |id| state.edits.latest.app()[id].declaration_digest();
         stamp.declarations = BTreeSet::from_iter(written).into_iter().map(digest).collect();
+        stamp.origin.files = state.edits.unsettled.encrypt_files(&DotSet::new(), &state.amendments);
     }
     identity.author = author;
     identity.save(io.disk);
@@ -143,6 +157,20 @@ fn show_levels_read(writes: &[Write], State { edits, ledgers, tree, .. }: &mut S
         1..=SLOTS_SHOWN_MAX => ledgers.show_to_reader(&slots, tree),
         _ => ledgers.show_all(tree),
     }
+}
+
+/// Whether this edge needs a later SQL file in order to commit `stamp`.
+pub(in crate::edge) fn lacks_file(stamp: &Stamp, state: &State) -> bool {
+    !state.amendments.charter.versions.has(stamp.app) && !can_do_without_file(stamp, state)
+}
+
+/// Whether every disk that kept the ledger of `stamp` may have been lost since. An edge that is alone need not
+/// know: its books have all that is left.
+fn may_outlive_priors(stamp: &Stamp, state: &State) -> bool {
+    let (keepers, disks) = (&stamp.origin.keepers, state.roll_call.disk_incarnations());
+    let is_gone =
+        |&(seat, disk): &(_, _)| disks.of(seat).is_some_and(|it| it.to_le_bytes() != disk);
+    state.ledgers.is_alone() || !keepers.is_empty() && keepers.iter().all(is_gone)
 }
 
 /// Whether this edge's files declare all that `stamp` writes just as the stamp's own file does.
@@ -274,8 +302,7 @@ impl OpenWrite {
         state: &mut State,
         io: &mut Io,
     ) -> Result<Self, Refusal> {
-        if !state.amendments.charter.versions.has(stamp.app) && !can_do_without_file(&stamp, state)
-        {
+        if lacks_file(&stamp, state) {
             return Err(Refusal::BehindStamp);
         }
         if let Some(batch) = stamp.batch.as_ref().filter(|it| state.ledgers.is_sealed(it.id.ledger))
@@ -287,31 +314,36 @@ impl OpenWrite {
         let with_earlier = |edit: &Catalog| DotSet::join_all([edit.seen(), &stamp.rests_on]);
         let dots = edit.as_ref().map(with_earlier).unwrap_or_default();
         let own_dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();
+        let may_outlive_priors =
+            commit == Commit::PerhapsLater && may_outlive_priors(&stamp, state);
         if let Some((edit, bytes)) = edit.zip(stamp.edit) {
             let bytes = match &mut stamp.batch {
+                // The enclosed edit waits for its own dots, so it shows only once it has come in turn.
+                Some(batch) if stamp.order != Order::Free => entwine(batch, &bytes, &dots),
                 Some(batch) => entwine(batch, &bytes, &stamp.rests_on),
                 None => bytes,
             };
+            if stamp.order == Order::AfterCounts {
+                state.edits.after_counts.note(&own_dots, io.disk);
+            }
             state.edits.commit(edit, bytes, &stamp.rests_on, io);
         }
         // A stamp of storage version 6 or earlier names the cluster's disks in place of its restoration.
         let priors = stamp.priors.within([restoration(state), state.roll_call.disks()]);
         let priors = (commit == Commit::PerhapsLater).then_some(&priors);
-        let add = (stamp.batch.as_ref())
+        let mut add = (stamp.batch.as_ref())
             .and_then(|batch| state.own_adds.begin(batch.id, &updates, priors, &mut state.tree));
+        add.iter_mut().for_each(|add| add.may_outlive_priors = may_outlive_priors);
         let delivery = stamp
             .batch
             .map(|batch| Delivery::start(*batch, &updates, Reflection::Counts, state, io));
         let batches_before = if delivery.is_some() { state.ledgers.progress().0 } else { 0 };
-        let Stamp { seen, levels, .. } = stamp;
-        let seen = seen.joined(&own_dots);
         Ok(Self {
             delivery,
             wanted,
             own_dots,
             dots,
-            seen,
-            levels,
+            levels: stamp.levels,
             batches_before,
             add,
             slots: Vec::new(),
@@ -388,7 +420,7 @@ impl OpenWrite {
 
     pub fn finish(&self, identity: &Identity, state: &mut State, links: &Links) -> Response {
         let batch = self.delivery.as_ref().map(|delivery| delivery.id);
-        let token = reach::of_write(&self.seen, &self.levels, batch, identity, state);
+        let token = reach::of_write(&self.own_dots, &self.levels, batch, identity, state, links);
         Response::Written(self.durability(state, links), token)
     }
 }

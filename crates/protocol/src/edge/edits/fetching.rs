@@ -43,6 +43,13 @@ struct Fetched {
     session: Session,
 }
 
+impl Source {
+    /// The peer has sent all that it had. It may have announced more since it made that answer.
+    pub fn note_answered(&mut self) {
+        (self.asked, self.early, self.differed) = (None, None, false);
+    }
+}
+
 impl Edits {
     pub fn on_hello(&mut self, from: EdgeId, digest: u64, is_first: bool, io: &mut Io) {
         let differs = digest != self.digest();
@@ -67,6 +74,9 @@ impl Edits {
     /// The answer to a peer that wants `dots`.
     pub fn answer_want(&self, from: EdgeId, dots: &DotSet, io: &mut Io) -> Message {
         let wanted = dots.intersection(self.seen());
+        if !self.after_counts.among(&wanted).is_empty() {
+            return Message::Unlogged;
+        }
         let Some(found) = self.log.find(&wanted, self.tuning.page_bytes / 2, io.disk) else {
             return Message::Unlogged;
         };

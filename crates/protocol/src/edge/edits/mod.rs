@@ -18,6 +18,7 @@ mod log;
 mod lone;
 mod mixed;
 mod news;
+mod order;
 mod pages;
 mod removals;
 mod snapshots;
@@ -38,6 +39,8 @@ use log::{EditLog, Origin};
 use lone::LoneEdits;
 pub(super) use mixed::entwine;
 use news::News;
+use order::AfterCounts;
+pub(crate) use order::Order;
 use pages::{PAGE_BYTES, Section};
 use removals::Removals;
 pub(super) use snapshots::MergedTables;
@@ -76,6 +79,7 @@ pub(super) struct Edits {
     /// Clients' edits that `safe` still lacks.
     lone: LoneEdits,
     pub deferred: Deferred,
+    pub after_counts: AfterCounts,
     removals: Removals,
     pub news: News,
     pub unsettled: Unsettled,
@@ -138,6 +142,7 @@ impl Edits {
             is_alone,
             lone,
             deferred: Deferred::open(disk)?,
+            after_counts: AfterCounts::open(disk)?,
             removals,
             news: News::default(),
             unsettled,

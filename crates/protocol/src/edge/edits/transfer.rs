@@ -110,9 +110,16 @@ impl Edits {
         8 * self.tuning.page_bytes
     }
 
+    /// Those of the edits that a peer lacks which [follow counts](super::order).
+    pub fn missing_after_counts(&self, theirs: &Holdings) -> DotSet {
+        self.after_counts.among(self.seen()).difference(&theirs.seen)
+    }
+
     pub fn missing(&self, theirs: &Holdings, io: &mut Io) -> Portion {
         let lacking = self.seen().difference(&theirs.seen);
-        match self.log.find(&lacking, self.transfer_page_bytes(), io.disk) {
+        let found = self.log.find(&lacking, self.transfer_page_bytes(), io.disk);
+        // A page of logged edits shows at once, and totals come only with the last.
+        match found.filter(|it| !it.has_more || self.after_counts.among(&lacking).is_empty()) {
             Some(it) if it.has_more => Portion { page: Some(Page::Logged(it.edits)), last: None },
             Some(it) => Portion { page: None, last: Some(Missing::Logged(it.edits)) },
             None => {
@@ -210,7 +217,7 @@ impl Edits {
                 self.take(Some(from), Origin::Difference, &last_page, difference, io.disk);
             }
         }
-        self.sources.remove(&from);
+        self.sources.entry(from).and_modify(super::Source::note_answered);
         Ok(true)
     }
 

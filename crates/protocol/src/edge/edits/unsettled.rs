@@ -142,6 +142,13 @@ impl Unsettled {
         self.files.decrypt(encrypted, &self.keys, restoration)
     }
 
+    /// The SQL files, encrypted, if some edge may lack them and they are not among `carried`.
+    pub fn encrypt_files(&mut self, carried: &DotSet, amendments: &Amendments) -> Bytes {
+        self.files.follow(amendments);
+        let restoration = amendments.charter.restoration;
+        self.files.encrypt(carried, self.bytes_max, &self.keys, restoration).unwrap_or_default()
+    }
+
     /// The oldest that are not among `carried`, encrypted, until they come to `room_bytes`. Also says
     /// whether there are more. The SQL files come first, if some edge may lack them.
     pub fn encrypt(
@@ -151,9 +158,7 @@ impl Unsettled {
         amendments: &Amendments,
     ) -> (Bytes, bool) {
         let restoration = amendments.charter.restoration;
-        self.files.follow(amendments);
-        let files = self.files.encrypt(carried, self.bytes_max, &self.keys, restoration);
-        let mut all = Vec::from(files.unwrap_or_default());
+        let mut all = Vec::from(self.encrypt_files(carried, amendments));
         for edit in self.edits.iter_mut().filter(|edit| !carried.covers(&edit.dots)) {
             if all.len() >= room_bytes {
                 return (all.into(), true);

@@ -290,10 +290,12 @@ impl Ledgers {
         if forked {
             io.note("writers_forked");
         }
+        self.spool_summarized(batch, updates, &mut tree.cells, io);
         if !is_new {
             self.pending.get_mut(id).into_iter().for_each(|held| held.has_come_again = true);
             return forked;
         }
+        let book = self.books.get(&id.ledger);
         let admitted = book.map(|book| book.lacking(id.writer, &id.run().into()));
         let is_lone = from.is_none() && !self.is_alone;
         let is_alone =
@@ -399,6 +401,13 @@ impl Ledgers {
             return;
         }
         let Some(book) = self.books.get_mut(&id.ledger) else { return };
+        let may_turn_bare = self.barrier.is_exposed(id)
+            && book.folding_keepers() < Layout::KEEPERS.into()
+            && book.bare_from().is_none();
+        if may_turn_bare && book.has_unsaved() && book.past != Past::Sealed {
+            // That records the totals which are still on three disks.
+            book.checkpoint(&mut tree.cells, io.disk);
+        }
         let mates = book.mates.clone();
         for spent in book.fold(id, &mut self.pending, &mut tree.cells, io) {
             self.cancel(spent, mates.iter().copied());

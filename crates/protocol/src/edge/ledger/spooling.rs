@@ -5,18 +5,19 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::{
-    Ledgers,
+    Ledgers, Offered,
     book::{Book, marks::Marks, pending_log::PendingLog, slice::Slice},
 };
 use crate::{
-    EdgeId, LedgerId, Storage,
-    batch::BatchId,
+    EdgeId, LedgerId, Storage, Updates,
+    batch::{Batch, BatchId},
     edge::{
         Io,
         spool::{Log, SpoolPage},
         tree::Cells,
     },
     export::{Backlog, Entry, Part},
+    ranges::Runs,
 };
 
 /// Spools the slices of one writer that have been folded together: one, or else twins.
@@ -65,9 +66,45 @@ impl Book {
         let gaps = Vec::from_iter(gaps.filter(|(_, runs)| !runs.is_empty()));
         self.refill.add_gaps(&gaps, io);
     }
+
+    /// The updates of a batch that a seal's summary has counted, and that may be in no spool that is left.
+    pub(super) fn unspooled(&self, id: BatchId, cells: &Cells, disk: &mut dyn Storage) -> Runs {
+        if self.seal.is_none() || !cells.has_exports() {
+            return Runs::default();
+        }
+        let summarized = self.summarized(id.writer).within(&id.run().into());
+        summarized.without(Log::open(self.id, disk).recovered(id.writer, disk).iter())
+    }
 }
 
 impl Ledgers {
+    /// Spools what is [unspooled](Book::unspooled) of a batch, and has the mates do so. The book takes
+    /// those updates for a repeat, and never folds them. The destination's marks skip any that it has.
+    pub(super) fn spool_summarized(
+        &mut self,
+        batch: &Batch,
+        updates: &Updates,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) {
+        let BatchId { ledger, writer, after, .. } = batch.id;
+        let Some(book) = self.books.get(&ledger) else { return };
+        let stamps = book.unspooled(batch.id, cells, io.disk);
+        if stamps.is_empty() {
+            return;
+        }
+        let (mut log, slice) =
+            (Log::open(ledger, io.disk), Slice::cut(batch, updates, &stamps, None, cells));
+        log.note_recovered(writer, &stamps, io.disk);
+        if slice.exported > 0 {
+            let parts = vec![Part { after, counted: slice.whole, body: batch.body.clone() }];
+            log.append(&Entry { updates: slice.exported, writer, stamps, parts }, io.disk);
+            for &mate in &book.mates {
+                self.offers.entry(mate).or_default().push(Offered::Batch(batch.clone()));
+            }
+        }
+    }
+
     /// How far folding has come with the batches that it has counted for `ledger`.
     pub fn backlog_of(&self, ledger: LedgerId) -> Backlog {
         self.backlog_among(self.pending.counted(ledger).map(|(id, _)| id))

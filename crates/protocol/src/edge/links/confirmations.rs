@@ -78,6 +78,11 @@ impl Confirmations {
         self.totals.get(&id).into_iter().flatten().any(|&it| counts(it))
     }
 
+    /// Each peer, with the edits that it has.
+    pub fn edits(&self) -> impl Iterator<Item = (EdgeId, &DotSet)> {
+        self.edits.iter().map(|(&peer, dots)| (peer, dots))
+    }
+
     pub fn has_edits(&self, peer: EdgeId, dots: &DotSet) -> bool {
         self.edits.get(&peer).is_some_and(|it| it.covers(dots))
     }

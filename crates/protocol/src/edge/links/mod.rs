@@ -160,6 +160,11 @@ impl Links {
         self.run
     }
 
+    /// The run that was last heard from `edge`.
+    pub fn run_of(&self, edge: EdgeId) -> Option<u64> {
+        self.peers.get(&edge)?.run
+    }
+
     /// A number that this edge has never used, in this run or another.
     pub fn nonce(&mut self) -> u64 {
         self.nonces += 1;
@@ -210,6 +215,12 @@ impl Links {
         }
         peer.window.note_received(envelope.places, bytes, now);
         peer.features = envelope.features;
+    }
+
+    /// A time on this edge's clock, before which the message that has just come from `edge` was not sent.
+    /// It acknowledges bytes that left here then.
+    pub fn sent_after(&self, edge: EdgeId) -> Option<Millis> {
+        self.peers.get(&edge)?.window.sent_after
     }
 
     /// Whether `edge` announced `feature` in its last message. One that has not been heard has none.

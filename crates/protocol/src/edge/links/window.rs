@@ -42,6 +42,10 @@ pub(super) struct Window {
     sendings: VecDeque<(Millis, u64)>,
     /// When bytes were last sent with room to spare.
     roomy_at: Millis,
+    /// On this edge's clock, the message that came last was sent no earlier than this.
+    pub sent_after: Option<Millis>,
+    /// When the last acknowledged byte was sent, at the earliest.
+    acknowledged_sent_at: Option<Millis>,
 }
 
 impl Window {
@@ -68,8 +72,12 @@ impl Window {
         if (self.acknowledged + 1..=self.places.sent).contains(&theirs.received) {
             self.recent_bytes = self.recent_bytes(now) + theirs.received - self.acknowledged;
             (self.acknowledged, self.acknowledged_at) = (theirs.received, now);
+            let last = self.sendings.iter().find(|(_, end)| theirs.received <= *end);
+            self.acknowledged_sent_at = last.map(|&(since, _)| since);
             while self.sendings.pop_front_if(|(_, end)| *end <= theirs.received).is_some() {}
         }
+        self.sent_after =
+            self.acknowledged_sent_at.filter(|_| theirs.received == self.acknowledged);
     }
 
     /// The peer has started again, and counts from nothing. What is on its way to it still takes

@@ -14,6 +14,7 @@ use crate::{
 const HEADER: &[u8] = b"h";
 const ENTRIES: &[u8] = b"e";
 const GAPS: &[u8] = b"g";
+const RECOVERED: &[u8] = b"r";
 const MARKER: &[u8] = b"t";
 
 /// It is read afresh for each use, and each change is written at once.
@@ -129,6 +130,16 @@ impl Log {
         true
     }
 
+    /// The writer's stamps that only a seal's summary had, and whose updates have been spooled since.
+    pub fn recovered(&self, writer: WriterId, disk: &mut dyn Storage) -> Runs {
+        self.runs_of(RECOVERED, writer, disk)
+    }
+
+    pub fn note_recovered(&self, writer: WriterId, runs: &Runs, disk: &mut dyn Storage) {
+        let all = self.recovered(writer, disk).with(runs);
+        disk.put(&self.key(RECOVERED, &writer.0), &stored::encode(&all));
+    }
+
     pub fn forget_gaps(&mut self, disk: &mut dyn Storage) {
         disk.delete_prefix(&self.key(GAPS, &[]));
         self.header.writers_with_gaps = 0;
@@ -136,7 +147,11 @@ impl Log {
     }
 
     fn gaps_of(&self, writer: WriterId, disk: &mut dyn Storage) -> Runs {
-        let record = disk.get(&self.key(GAPS, &writer.0));
+        self.runs_of(GAPS, writer, disk)
+    }
+
+    fn runs_of(&self, part: &[u8], writer: WriterId, disk: &mut dyn Storage) -> Runs {
+        let record = disk.get(&self.key(part, &writer.0));
         record.and_then(|it| require(stored::decode(&it).ok(), "spool", disk)).unwrap_or_default()
     }
 

@@ -67,7 +67,7 @@ impl Entries {
     }
 
     /// How many numbers it has, or a few more.
-    pub(super) fn capacity(&self) -> usize {
+    pub fn capacity(&self) -> usize {
         self.0.iter().map(|(_, numbers)| numbers.capacity()).sum()
     }
 

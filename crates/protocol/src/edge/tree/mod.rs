@@ -269,6 +269,7 @@ impl Tree {
             None => node.raise(totals, self.tick, |slot, before, after| {
                 self.sum += u128::from(after - before);
                 self.risen.insert(slot);
+                self.shares.risen.insert(slot);
                 note(slot);
             }),
         };

@@ -1,4 +1,5 @@
 //! The tree on disk: a record for each node, and a log of what has raised the siblings since.
+//! The log also has the [shares](super::shares) of the nodes that the edge does not hold.
 //!
 //! Invariant: the disk gives each sibling as it is in memory, at every commit. Their sum would keep
 //! reads from going backward too. But if it outlived a ledger, no sibling would ever
@@ -54,8 +55,9 @@ impl Tree {
         ) {
             Ok(all) => {
                 for (node, entries) in &all {
-                    if let Some(&place) = self.places.get(node) {
-                        self.merge(place, entries);
+                    match self.places.get(node) {
+                        Some(&place) => _ = self.merge(place, entries),
+                        None => self.load_shares(*node, entries),
                     }
                 }
                 self.saving.records += 1;
@@ -71,7 +73,7 @@ impl Tree {
         result
     }
 
-    /// Stores what has just raised some siblings.
+    /// Stores what has just raised some siblings or shares.
     pub(super) fn log(&mut self, heard: &[Heard], disk: &mut dyn Storage) {
         let Saving { log_bytes, least_bytes, checkpoint_bytes, .. } = self.saving;
         if log_bytes <= least_bytes.max(GROWTH * checkpoint_bytes) {
@@ -101,7 +103,9 @@ impl Tree {
         let node_bytes: usize = places.into_iter().map(|place| self.save_node(place, disk)).sum();
         disk.delete_prefix(&Space::Heard.key(&[]));
         (self.saving.records, self.saving.log_bytes) = (0, 0);
-        self.saving.checkpoint_bytes = node_bytes;
+        let shares = self.all_shares();
+        self.append(&shares, disk);
+        self.saving.checkpoint_bytes = node_bytes + self.saving.log_bytes;
     }
 
     /// Raises the root to the floor and this edge's ledgers together.

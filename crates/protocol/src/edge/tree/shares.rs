@@ -7,19 +7,25 @@
 //!
 //! Invariant: a share is a total that has passed the barrier, like any other. So it can double nothing.
 //!
-//! Cost: up to 12 MB of memory, and no disk. To hold every share would be to hold a vector for each
-//! ledger, which the tree is there to avoid. So a long message has none.
+//! Cost: up to 12 MB of memory, and a place in the [log](super::saving). To hold every share would be to
+//! hold a vector for each ledger, which the tree is there to avoid. So a long message has only those of the
+//! cells that have lately risen, since the reports of the others have arrived. And those have a quota.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::Combine;
 
-use super::{ClosedSlots, Entries, Evidence, Node, Slot, Tree};
-use crate::{LedgerId, Storage};
+use super::{ClosedSlots, Entries, Evidence, Node, Slot, SlotSet, Tree};
+use crate::{LedgerId, Millis, Storage};
 
-/// A comparison of whole vectors would otherwise cost a share for each cell and ledger.
+/// A message within both of these is short. A comparison of whole vectors has a share for each cell and ledger.
 const MESSAGE_CELLS_MAX: usize = 256;
 const MESSAGE_SHARES_MAX: usize = 1024;
+/// The shares that long messages may have at once, and how many more in each millisecond.
+const QUOTA: usize = 1 << 17;
+const QUOTA_PER_MS: usize = 4;
+/// A rise counts as recent for between one and two of these.
+const RECENT_MS: Millis = 8000;
 /// An edge remembers at least this many of the latest, and at most twice as many.
 const KEPT_MAX: usize = 1 << 17;
 
@@ -36,6 +42,12 @@ pub(in crate::edge) struct Explanation {
 pub(super) struct Shares {
     newer: BTreeMap<(Slot, Node), u64>,
     older: BTreeMap<(Slot, Node), u64>,
+    /// Where the root has risen in the present period, and in the one before.
+    pub risen: SlotSet,
+    risen_before: SlotSet,
+    period_ends_at: Millis,
+    /// When the quota will be whole again.
+    repaid_at: Millis,
 }
 
 type ByNode = BTreeMap<Node, Vec<(Slot, u64)>>;
@@ -47,13 +59,14 @@ impl Shares {
         }
     }
 
-    fn raise(&mut self, slot: Slot, node: Node, total: u64) {
+    /// Says whether the share has risen.
+    fn raise(&mut self, slot: Slot, node: Node, total: u64) -> bool {
         if self.newer.len() == KEPT_MAX {
             self.older = std::mem::take(&mut self.newer);
         }
         let before = self.older.remove(&(slot, node)).unwrap_or(0);
         let share = self.newer.entry((slot, node)).or_insert(before);
-        *share = total.max(*share);
+        std::mem::replace(share, total.max(*share)) < total
     }
 
     fn at(&self, slot: Slot) -> impl Iterator<Item = (Node, u64)> {
@@ -65,25 +78,71 @@ impl Shares {
 }
 
 impl Tree {
+    /// Call it in each turn, before anything is [explained](Self::explain).
+    pub fn age_rises(&mut self, now: Millis) {
+        let Shares { risen, risen_before, period_ends_at, .. } = &mut self.shares;
+        if *period_ends_at <= now {
+            (*risen_before, *period_ends_at) = (std::mem::take(risen), now + RECENT_MS);
+        }
+    }
+
     /// What must go with a message that has these `totals`.
-    pub fn explain(&mut self, totals: &[(Node, &Entries)]) -> Explanation {
-        let shares = self.shares_of(totals).unwrap_or_default();
+    pub fn explain(
+        &mut self,
+        totals: &[(Node, &Entries)],
+        is_report: bool,
+        now: Millis,
+    ) -> Explanation {
+        let mut sums = totals.iter().filter(|(node, _)| node.level() > 0);
+        let is_short = sums.all(|(_, entries)| entries.capacity() <= MESSAGE_CELLS_MAX);
+        let shares = is_short.then(|| self.shares_of(totals, false, MESSAGE_SHARES_MAX)).flatten();
+        let shares =
+            shares.or_else(|| self.recent_shares_of(totals, is_report, now)).unwrap_or_default();
         Explanation {
             evidence: self.evidence_for(totals.iter().copied()),
             shares: self.pack(shares),
         }
     }
 
-    /// `None` if there are too many.
-    fn shares_of(&mut self, totals: &[(Node, &Entries)]) -> Option<ByNode> {
+    /// The shares of a long message, unless they exceed what is left of the quota.
+    fn recent_shares_of(
+        &mut self,
+        totals: &[(Node, &Entries)],
+        is_report: bool,
+        now: Millis,
+    ) -> Option<ByNode> {
+        let Shares { risen, risen_before, repaid_at, .. } = &self.shares;
+        // The reports of a total's parts leave at about the same time as its own. Other messages overtake them.
+        let quota = if is_report { QUOTA / 8 } else { QUOTA };
+        let left = quota.saturating_sub(repaid_at.saturating_sub(now) as usize * QUOTA_PER_MS);
+        if [risen, risen_before].iter().any(|it| it.len_up_to(left) >= left) {
+            return None;
+        }
+        let shares = self.shares_of(totals, true, left);
+        // To look in vain costs as much, and so does a pass over many cells that have not risen.
+        let found = shares.as_ref().map_or(left, |it| it.values().map(Vec::len).sum());
+        let passed: usize = totals.iter().map(|(_, entries)| entries.capacity()).sum();
+        let cost_ms = (found + passed / 64) / QUOTA_PER_MS;
+        self.shares.repaid_at = self.shares.repaid_at.max(now) + cost_ms as Millis;
+        shares
+    }
+
+    /// `None` if there are more than `most`.
+    fn shares_of(
+        &mut self,
+        totals: &[(Node, &Entries)],
+        only_recent: bool,
+        most: usize,
+    ) -> Option<ByNode> {
         let mut shares = BTreeMap::new();
         for &(above, entries) in totals.iter().filter(|(node, _)| node.level() > 0) {
-            if entries.capacity() > MESSAGE_CELLS_MAX {
-                return None;
-            }
             let is_sent = |node: &Node| totals.iter().any(|it| it.0 == *node);
             let held = Vec::from_iter(self.held_under(above).filter(|it| !is_sent(it)));
             for (slot, _) in self.cells.resolve(entries) {
+                let Shares { risen, risen_before, .. } = &self.shares;
+                if only_recent && !risen.contains(slot) && !risen_before.contains(slot) {
+                    continue;
+                }
                 // A maximum hides nothing. And a contested share would be passed on without its evidence.
                 if self.cells.combine(slot) != Combine::Sum || self.has_contest_at(slot) {
                     continue;
@@ -92,7 +151,7 @@ impl Tree {
                 let heard = self.shares.at(slot).filter(|it| self.shape.is_under(it.0, above));
                 let known = held.chain(heard).filter(|&(_, total)| total > 0);
                 shares.extend(known.map(|(node, total)| ((node, slot), total)));
-                if shares.len() > MESSAGE_SHARES_MAX {
+                if shares.len() > most {
                     return None;
                 }
             }
@@ -111,19 +170,25 @@ impl Tree {
     /// Takes in the `shares` that came with some totals.
     pub fn hear_shares(&mut self, shares: Vec<(Node, Entries)>, disk: &mut dyn Storage) {
         let (mut siblings, mut slots) = (Vec::new(), BTreeSet::new());
+        let mut news = Vec::new();
         for (node, entries) in shares {
             match self.places.get(&node) {
                 // What its own ledgers have counted, it learns from their batches.
                 Some(&place) if self.nodes[place].is_own => {}
                 Some(_) => siblings.push((node, entries)),
                 None if self.shape.is_under(node, self.shape.root()) => {
+                    let mut has_risen = false;
                     for (slot, total) in self.cells.resolve(&entries) {
-                        self.shares.raise(slot, node, total);
+                        has_risen |= self.shares.raise(slot, node, total);
                         slots.insert(slot);
                     }
+                    news.extend(has_risen.then_some((node, entries)));
                 }
                 None => {}
             }
+        }
+        if !news.is_empty() {
+            self.log(&news, disk);
         }
         let mut sums = ByNode::new();
         slots.into_iter().for_each(|slot| self.sum_shares(slot, &mut sums));
@@ -155,6 +220,24 @@ impl Tree {
                 *of_children = combine.apply(*of_children, total);
             }
         }
+    }
+
+    /// Takes back shares from the disk.
+    pub(super) fn load_shares(&mut self, node: Node, entries: &Entries) {
+        for (slot, total) in self.cells.resolve(entries).filter(|it| it.1 > 0) {
+            self.shares.raise(slot, node, total);
+        }
+    }
+
+    /// All that it remembers.
+    pub(super) fn all_shares(&mut self) -> Vec<(Node, Entries)> {
+        let mut by_node = ByNode::new();
+        for (&(slot, node), &total) in self.shares.older.iter().chain(&self.shares.newer) {
+            by_node.entry(node).or_default().push((slot, total));
+        }
+        // A node may have come to be held since, and the log would then be merged into it.
+        by_node.retain(|node, _| !self.places.contains_key(node));
+        self.pack(by_node)
     }
 
     /// What it remembers of a node that it does not hold.

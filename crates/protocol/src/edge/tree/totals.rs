@@ -63,11 +63,14 @@ impl Buckets {
     }
 
     /// What a total adds to its bucket. One multiplication mixes well enough, since a fingerprint is a
-    /// hash already.
+    /// hash already. But the greatest total would give all ones for every cell, and its fractions for many.
     #[inline]
     fn term(fingerprint: u64, total: u64) -> u64 {
         let product = u128::from(fingerprint) * u128::from(total);
-        product as u64 ^ (product >> 64) as u64
+        match product as u64 ^ (product >> 64) as u64 {
+            u64::MAX => mix(fingerprint, total),
+            term => term,
+        }
     }
 
     /// Makes the digest of a cell's bucket differ from any peer's.

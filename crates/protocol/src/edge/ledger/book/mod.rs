@@ -29,6 +29,7 @@ use super::{
     loss::summary_log::Sending,
     loss::unproven::Unproven,
     recovery::adoption::Closing,
+    recovery::late_copy::RecoveryLog,
     recovery::pact::{Pact, Talks},
     recovery::third_copy::ThirdCopy,
     spooling::spool_folded,
@@ -74,6 +75,7 @@ pub(super) struct Book {
     pub retained_bytes: usize,
     pub talks: Talks,
     pub third_copy: ThirdCopy,
+    pub recovery_log: Option<RecoveryLog>,
     folded_marks: Marks,
     folded_totals: Totals,
     /// If the ledger is sealed. The applied totals then include an old summary's, and the folded do not.
@@ -213,6 +215,8 @@ impl Book {
             folded_doubts,
             doubts_by_writer: scan_writers(&doubts_key(id, &[]), io.disk)?,
             is_provisional: io.disk.get(&provisional_key(id)).is_some(),
+            third_copy: ThirdCopy::open(id, cells, io.disk)?,
+            recovery_log: RecoveryLog::open(id, io),
             ..Self::new(id, mates, retained_bytes, io)
         })
     }
@@ -231,6 +235,7 @@ impl Book {
             behind: BTreeSet::new(),
             talks: Talks::new(io),
             third_copy: ThirdCopy::default(),
+            recovery_log: None,
             folded_marks: Marks::dense(),
             folded_totals: Totals::default(),
             seal: None,
@@ -373,6 +378,7 @@ impl Book {
         closed.clear(self.applied_totals.settle());
         closed.clear(&mut self.folded_doubts);
         closed.clear(&mut self.lost_totals);
+        closed.clear(&mut self.third_copy.durable_totals);
         self.recent = RecentSlices::default();
         self.withheld.forget(closed);
         self.orphans.forget(closed);
@@ -609,6 +615,10 @@ impl Book {
         self.unsaved.batches.contains(&id)
     }
 
+    pub fn has_unsaved(&self) -> bool {
+        self.unsaved.due.is_some()
+    }
+
     pub fn plan_checkpoint(&mut self, at: Millis) {
         self.unsaved.due = Some(at);
     }
@@ -632,6 +642,10 @@ impl Book {
                 false => disk.delete(&provisional_key(self.id)),
             }
         }
+        // A lingering batch is folded in part, and may still be exposed.
+        if self.lingering.is_empty() {
+            self.save_durable_totals(&totals, disk);
+        }
         let (awaited, behind) = (self.awaited.clone(), self.behind.clone());
         let record = StoredBook { awaited, past: self.past, pact: self.pact, behind, totals };
         disk.put(&Space::Ledgers.key(&[&ledger]), &stored::encode(&record));
@@ -647,6 +661,7 @@ impl Book {
             }
         }
         self.update_retained(&batches, disk);
+        self.extend_recovery_log(&batches, disk);
         self.keep_unproven(&batches, cells, disk);
         batches.into_iter().for_each(|id| PendingLog::erase(id, disk));
     }

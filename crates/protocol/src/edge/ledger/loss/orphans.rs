@@ -717,6 +717,7 @@ impl Ledgers {
     ) {
         let has_lost_disks = roll_call.disk_incarnations().has_changed();
         let mut hidden = Vec::new();
+        self.end_recovery_logs(roll_call, io);
         self.note_contests(tree);
         let has_retired = || self.layout.edges().count() < self.layout.edge_count().into();
         for book in self.books.values_mut().filter(|book| !book.orphans.unheard.is_empty()) {

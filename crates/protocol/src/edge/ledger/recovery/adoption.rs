@@ -261,6 +261,9 @@ impl Book {
         if answer.past == Past::Known {
             self.set_past(Past::Known, tree, io);
         }
+        if answer.is_in_doubt && !self.awaited.is_empty() && self.past != Past::Sealed {
+            self.begin_recovery_log(io);
+        }
         if answer.is_in_doubt && !self.awaited.is_empty() && self.doubted.insert(mate) {
             self.third_copy.is_awaited = true;
             self.await_mates();
@@ -273,11 +276,11 @@ impl Book {
     /// Whether it may take the folded state of an edge that has [given up](super::given_up) the ledger.
     ///
     /// Not while its mates could fold without it, in a pact: their state and its own would never merge.
-    /// But if two keepers may have lost their disks, a [third copy](super::third_copy) that comes late is
+    /// But if two keepers may have lost their disks, a third copy that [comes late](super::late_copy) is
     /// taken while all the mates answer.
     pub(super) fn may_adopt_given_up(&self, io: &Io) -> bool {
         let is_settled = !self.is_in_doubt() && self.talks.pursued.is_empty();
-        let may_have_lost = !self.doubted.is_empty()
+        let may_have_lost = (!self.doubted.is_empty() || self.recovery_log.is_some())
             && self.pact == Pact::None
             && self.mates.iter().all(|&mate| io.links.is_fresh(mate, io.now));
         let is_free = self.mates.len() < 2 || may_have_lost;
@@ -287,27 +290,29 @@ impl Book {
     /// Takes in the answer of such an edge.
     pub(super) fn adopt_given_up(
         &mut self,
-        answer: &FoldedAnswer,
+        answer: FoldedAnswer,
         pending: &mut PendingLog,
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        // The ticket tells this run's generations from an earlier run's.
-        if (answer.ticket, answer.generation) == (self.talks.ticket, self.generation())
-            && self.may_adopt_given_up(io)
-        {
+        // The ticket shows that this run has asked, and so that the answer has every mark.
+        if answer.ticket == self.talks.ticket && self.may_adopt_given_up(io) {
             self.adopt_covering(answer, pending, tree, io);
         }
     }
 
-    /// Takes an outsider's folded state, if that has all that this keeper has folded, and more.
+    /// Takes an outsider's folded state, if that has more than this keeper, and can be given the rest.
     pub(super) fn adopt_covering(
         &mut self,
-        answer: &FoldedAnswer,
+        mut answer: FoldedAnswer,
         pending: &mut PendingLog,
         tree: &mut Tree,
         io: &mut Io,
     ) {
+        let answer = &mut answer;
+        if self.recovery_log.is_some() && self.lacks_some_of(answer) {
+            self.complete(answer, &mut tree.cells, io);
+        }
         if self.lacks_some_of(answer) && self.marks_ahead_of(answer).is_empty() {
             io.note("given_up_ledgers_adopted");
             self.leave_behind(self.mates.clone());

@@ -15,7 +15,9 @@ use crate::{
     EdgeId, Layout, LedgerId, Millis, Run, Span, WriterId,
     edge::{
         Io,
-        ledger::{FoldedAnswer, FoldedAsk, Ledgers, book::Book, loss::past::Past},
+        ledger::{
+            FoldedAnswer, FoldedAsk, Ledgers, book::Book, book::marks::Marks, loss::past::Past,
+        },
         message::Message,
         tree::Tree,
         tuning::RETRY_MS,
@@ -153,8 +155,13 @@ impl Ledgers {
             (MarksMessage::Ask { nonce, marks }, Some(book), _) => {
                 if marks.iter().all(|&(writer, run)| book.has_counted(writer, run)) {
                     io.send(from, Message::Marks(ledger, MarksMessage::Reached { nonce }));
-                } else if book.may_adopt_given_up(io) {
-                    io.send(from, Message::Marks(ledger, MarksMessage::Want(book.ask())));
+                    return;
+                }
+                book.recovery_log.iter_mut().for_each(|log| log.note_holder(io.now));
+                if book.may_adopt_given_up(io) {
+                    // The book may fold on meanwhile, so the answer must not be relative to it.
+                    let ask = FoldedAsk::for_all(ledger, book.talks.ticket, Marks::default());
+                    io.send(from, Message::Marks(ledger, MarksMessage::Want(ask)));
                 }
             }
             (MarksMessage::Reached { nonce }, _, Some((_, check))) if check.nonce == nonce => {
@@ -166,7 +173,7 @@ impl Ledgers {
                 io.send(from, Message::Marks(ledger, MarksMessage::Folded(answer.into())));
             }
             (MarksMessage::Folded(answer), Some(book), _) => {
-                book.adopt_given_up(&answer, &mut self.pending, tree, io);
+                book.adopt_given_up(*answer, &mut self.pending, tree, io);
                 self.fold_all(ledger, tree, io);
             }
             (MarksMessage::Copy(copy), ..) => self.on_copy(from, &copy, tree, io),

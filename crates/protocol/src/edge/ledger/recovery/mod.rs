@@ -2,6 +2,7 @@
 
 pub(super) mod adoption;
 pub(super) mod given_up;
+pub(super) mod late_copy;
 pub(super) mod moving;
 pub(super) mod pact;
 pub(super) mod restored;

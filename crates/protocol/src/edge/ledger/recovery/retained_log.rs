@@ -7,7 +7,7 @@
 //! Cost: nothing while no mate is behind. Then up to 16 MB of disk, and no memory.
 
 use crate::{
-    LedgerId, Storage,
+    LedgerId, Storage, Updates,
     batch::{Batch, BatchId, Stamps},
     edge::ledger::{book::Book, book::pending_log::PendingLog},
     storage::{Space, require},
@@ -22,6 +22,24 @@ const BATCHES: &[u8] = b"b";
 
 fn key(ledger: LedgerId, part: &[u8]) -> Vec<u8> {
     Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"r", part])
+}
+
+pub(super) fn weight_of(batch: &Batch) -> usize {
+    batch.body.len() + OVERHEAD_BYTES
+}
+
+pub(super) fn encode(batch: &Batch) -> Vec<u8> {
+    let record = stored::encode(&(batch.id.stamps(), batch.chain, &batch.body));
+    [record, stored::encode(&batch.id.digest)].concat()
+}
+
+pub(super) fn decode(record: &[u8]) -> Option<(Batch, Updates)> {
+    let ((stamps, chain, body), rest): ((Stamps, _, _), _) = stored::decode_front(record).ok()?;
+    // Before storage version 7, a flag stood in the place of the digest.
+    let digest = stored::decode(rest).unwrap_or_default();
+    let batch = Batch::new(BatchId { digest, ..BatchId::from(stamps) }, chain, body);
+    let updates = batch.updates().ok()?;
+    Some((batch, updates))
 }
 
 impl Book {
@@ -43,9 +61,8 @@ impl Book {
                 && let Some(batch) = PendingLog::load(id, disk)
             {
                 let place = [BATCHES, &(weight_bytes as u64).to_be_bytes()].concat();
-                let record = stored::encode(&(id.stamps(), batch.chain, &batch.body));
-                disk.put(&key(self.id, &place), &[record, stored::encode(&id.digest)].concat());
-                weight_bytes += batch.body.len() + OVERHEAD_BYTES;
+                disk.put(&key(self.id, &place), &encode(&batch));
+                weight_bytes += weight_of(&batch);
             }
         }
         disk.put(&key(self.id, WEIGHT), &stored::encode(&weight_bytes));
@@ -55,14 +72,7 @@ impl Book {
     pub(in crate::edge::ledger) fn take_retained(&self, disk: &mut dyn Storage) -> Vec<Batch> {
         let mut batches = Vec::new();
         disk.scan(&key(self.id, BATCHES), &mut |_, record| {
-            let batch = stored::decode_front(record).map(
-                |((stamps, chain, body), rest): ((Stamps, _, _), _)| {
-                    // Before storage version 7, a flag stood in the place of the digest.
-                    let digest = stored::decode(rest).unwrap_or_default();
-                    Batch::new(BatchId { digest, ..BatchId::from(stamps) }, chain, body)
-                },
-            );
-            batches.push(batch.ok().filter(|it| it.updates().is_ok()))
+            batches.push(decode(record).map(|(batch, _)| batch))
         });
         disk.delete_prefix(&key(self.id, &[]));
         require(Option::from_iter(batches), "reserve", disk).unwrap_or_default()

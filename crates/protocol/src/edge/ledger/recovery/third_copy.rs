@@ -13,34 +13,41 @@
 //!
 //! Cost: nothing while three keepers fold. Then all the marks and totals, once a round at most.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use driftwood_wire::edge::Feature;
 
-use super::given_up::MarksMessage;
+use super::{given_up::MarksMessage, pact::Pact};
 use crate::{
-    EdgeId, Layout, LedgerId, Millis,
+    EdgeId, Layout, LedgerId, Millis, OpenError, Storage,
     batch::BatchId,
     cell::mix,
     edge::{
         Io,
         ledger::{
-            FoldedAnswer, FoldedAsk, Ledgers,
+            FoldedAnswer, FoldedAsk, Ledgers, Offered,
             book::{Book, marks::Marks, pending_log::PendingLog},
             loss::past::Past,
         },
         links::Session,
         message::{Message, Topic},
-        tree::Tree,
+        tree::{Cells, Entries, Tree, Vector},
         tuning::{RETRY_MS, ROUND_MS},
     },
+    storage::Space,
+    stored,
 };
 
 const DISKS: usize = Layout::KEEPERS as usize;
 /// The pause after a copy is a millisecond for so many marks, which makes about 250 KB/s.
 const MARKS_PER_MS: usize = 10;
+/// How many of the partner's answers are remembered. One that is forgotten is asked for again.
+const PARTNERS_MAX: usize = 1 << 14;
 
-/// A keeper's side of the copying. All of it is forgotten at a start, and the book is then bare.
+/// A keeper's side of the copying. All but its totals are forgotten at a start, and the book is then bare.
 #[derive(Default)]
 pub(in crate::edge::ledger) struct ThirdCopy {
     /// The copy that a holder has confirmed, and one that is on its way.
@@ -59,6 +66,10 @@ pub(in crate::edge::ledger) struct ThirdCopy {
     pub is_awaited: bool,
     /// The copies that have come meanwhile.
     offered: BTreeMap<EdgeId, FoldedAnswer>,
+    /// The folded totals when the book was last not bare. They may leave the edge though it is bare now.
+    pub durable_totals: Vector<u64>,
+    /// The batches that the partner's copy has, of those that a carrier of release 0.1.0 still holds.
+    copied_by_partner: BTreeSet<BatchId>,
 }
 
 struct Sent {
@@ -70,7 +81,31 @@ struct Sent {
     lost_at: Millis,
 }
 
+fn durable_totals_key(ledger: LedgerId) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"t"])
+}
+
 impl ThirdCopy {
+    pub fn open(
+        ledger: LedgerId,
+        cells: &mut Cells,
+        disk: &mut dyn Storage,
+    ) -> Result<Self, OpenError> {
+        let mut copy = Self::default();
+        if let Some(record) = disk.get(&durable_totals_key(ledger)) {
+            let totals = stored::decode(&record).map_err(|_| OpenError::Damaged("ledger"))?;
+            cells.resolve(&totals).for_each(|(slot, it)| *copy.durable_totals.entry(slot) = it);
+        }
+        Ok(copy)
+    }
+
+    pub fn note_copied_by_partner(&mut self, id: BatchId) {
+        if self.copied_by_partner.len() == PARTNERS_MAX {
+            self.copied_by_partner.clear();
+        }
+        self.copied_by_partner.insert(id);
+    }
+
     /// Totals behind `barrier`, or any later one, may count a folded update that has no third disk.
     pub fn note_bare(&mut self, barrier: u64) {
         self.bare_from = Some(self.bare_from.map_or(barrier, |it| it.min(barrier)));
@@ -90,7 +125,7 @@ impl ThirdCopy {
 
 impl FoldedAsk {
     /// Draws every mark.
-    fn for_all(ledger: LedgerId, ticket: u64, at_least: Marks) -> Self {
+    pub(super) fn for_all(ledger: LedgerId, ticket: u64, at_least: Marks) -> Self {
         Self { ledger, generation: 0, ticket, digests: Vec::new(), at_least }
     }
 }
@@ -99,6 +134,28 @@ impl Book {
     /// Whether fewer than three keepers are known to have the folded part. A sealed one gets no copy.
     pub(in crate::edge::ledger) fn is_short(&self) -> bool {
         1 + self.mates.len() < DISKS + self.behind.len() && self.past != Past::Sealed
+    }
+
+    /// How many keepers must have a batch before it is folded.
+    pub(in crate::edge::ledger) fn folding_keepers(&self) -> usize {
+        if self.sole_witness().is_some() { 2 } else { 1 + self.mates.len() }
+    }
+
+    /// Part of each checkpoint, whose folded `totals` these are.
+    pub(in crate::edge::ledger) fn save_durable_totals(
+        &mut self,
+        totals: &Entries,
+        disk: &mut dyn Storage,
+    ) {
+        let may_be_short = self.is_short() || self.pact != Pact::None && self.past != Past::Sealed;
+        if may_be_short && self.bare_from().is_none() {
+            self.third_copy.durable_totals = self.folded_totals();
+            disk.put(&durable_totals_key(self.id), &stored::encode(totals));
+        } else if !may_be_short
+            && std::mem::take(&mut self.third_copy.durable_totals).iter().next().is_some()
+        {
+            disk.delete(&durable_totals_key(self.id));
+        }
     }
 
     /// For when nothing is known of other copies of the folded part.
@@ -131,8 +188,26 @@ impl Ledgers {
     /// Whether an exposed batch of `ledger` would be folded bare, though a stand-in could have it.
     pub(in crate::edge::ledger) fn needs_stand_in(&self, ledger: LedgerId, io: &Io) -> bool {
         let Some(book) = self.books.get(&ledger) else { return false };
-        let keepers = if book.sole_witness().is_some() { 2 } else { 1 + book.mates.len() };
+        let keepers = book.folding_keepers();
         keepers < DISKS && keepers + self.outsiders(ledger, io).len() >= DISKS
+    }
+
+    /// Whether the copies of both partners have a batch. If it cannot tell yet, it asks.
+    ///
+    /// A carrier asks both itself, but one of release 0.1.0 goes by one keeper's word.
+    pub(in crate::edge::ledger) fn is_copied_by_both(&mut self, id: BatchId, io: &Io) -> bool {
+        let Some(book) = self.books.get_mut(&id.ledger).filter(|it| it.has_copied(id)) else {
+            return false;
+        };
+        let makes_copies = |it: &EdgeId| {
+            !book.behind.contains(it) && io.links.has_feature(*it, Feature::BookCopies)
+        };
+        let Some(partner) = book.mates.iter().copied().find(makes_copies) else { return true };
+        let is_copied = book.third_copy.copied_by_partner.remove(&id);
+        if !is_copied {
+            self.offers.entry(partner).or_default().push(Offered::Id(id));
+        }
+        is_copied
     }
 
     /// Sends the copies that are due.
@@ -144,6 +219,7 @@ impl Ledgers {
             } else {
                 let copy = &mut book.third_copy;
                 (copy.kept, copy.sent, copy.bare_from) = (None, None, None);
+                copy.copied_by_partner.clear();
             }
         }
         short.into_iter().for_each(|ledger| self.send_copy(ledger, tree, io));
@@ -265,7 +341,9 @@ impl Ledgers {
         };
         if lacked.is_empty() {
             copy.failures.remove(&from);
-            copy.kept = Some(sent);
+            if copy.kept.insert(sent).bare_from.is_some() {
+                book.plan_checkpoint(io.now);
+            }
         } else if can_cover {
             sent.bare_from.into_iter().for_each(|it| copy.note_bare(it));
             (copy.at_least, copy.send_at) = (lacked, io.now);
@@ -309,8 +387,8 @@ impl Ledgers {
                 Reverse(it.marks.iter().map(|(_, span)| u128::from(span.run().len())).sum::<u128>())
             });
             copies.retain(|_| book.past != Past::Sealed);
-            for (holder, copy) in &copies {
-                book.refill.hear_former_keeper(*holder, io.now);
+            for (holder, copy) in copies {
+                book.refill.hear_former_keeper(holder, io.now);
                 book.adopt_covering(copy, &mut self.pending, tree, io);
             }
             settled.push(book.id);

@@ -4,6 +4,7 @@
 //! for the disk.
 
 use bytes::Bytes;
+use driftwood_wire::edge::Feature;
 
 use super::retry_queue::RetryKind;
 use crate::{
@@ -52,7 +53,7 @@ pub(in crate::edge) struct Holding {
     pub(in crate::edge::ledger) standing: Option<Standing>,
     /// What the asker may take to be folded, at the batch. A device may be told less.
     pub(in crate::edge::ledger) folded: Run,
-    /// For a carrier, in place of that: the [third copy](crate::edge::ledger::recovery::third_copy) has the batch.
+    /// The [third copy](crate::edge::ledger::recovery::third_copy) has the batch. A carrier is told this in place of `folded`.
     pub(in crate::edge::ledger) is_copied: bool,
     /// The asker may fold on the strength of this answer.
     pub(in crate::edge::ledger) is_evidence: bool,
@@ -194,15 +195,23 @@ impl Ledgers {
         let is_folded =
             self.books.get(&id.ledger).is_some_and(|it| it.has_folded(id.writer, id.run()));
         let on_disk = self.holds(id) || if id.digest.is_some() { is_folded } else { is_counted };
+        // The export needs the body, so whoever has only named the batch must send it before letting go.
+        let is_unspooled = (self.books.get(&id.ledger))
+            .is_some_and(|it| !it.unspooled(id, &tree.cells, io.disk).is_empty());
+        let on_disk = on_disk && !is_unspooled;
         self.note_holder(from, id, io);
         self.note_copy(id, tree, io.disk);
-        let book = self.books.get(&id.ledger);
         // A carrier may be the third disk of what fewer than three keepers have folded.
         let is_carrier = !self.is_keeper(from, id.ledger) && !self.layout.is_retired(from);
+        let knows_copies = io.links.has_feature(from, Feature::BookCopies);
+        let is_released =
+            is_carrier && !knows_copies && is_folded && self.is_copied_by_both(id, io);
+        let book = self.books.get(&id.ledger);
         let short = book.filter(|it| is_carrier && it.is_short() && !self.cannot_copy(it, io));
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
         let folded = book
             .filter(|it| !it.behind.contains(&from) && short.is_none())
+            .filter(|_| !is_unspooled)
             .map_or(Run::default(), |it| it.folded_below(id.writer, id.last));
         let is_evidence =
             is_counted && on_disk && book.is_some_and(|book| book.gives_evidence_to(from));
@@ -213,8 +222,8 @@ impl Ledgers {
             id,
             on_disk,
             standing,
-            folded,
-            is_copied: is_folded && short.is_some_and(|it| it.has_copied(id)),
+            folded: if is_released { id.run() } else { folded },
+            is_copied: knows_copies && is_folded && book.is_some_and(|it| it.has_copied(id)),
             is_evidence,
             admissions: self.admissions(from, id),
             is_destroyed,
@@ -355,6 +364,9 @@ impl Ledgers {
         let Some(book) = self.books.get_mut(&id.ledger).filter(|b| b.mates.contains(&mate)) else {
             return;
         };
+        if holding.is_copied && self.pending.get(id).is_none() {
+            book.third_copy.note_copied_by_partner(id);
+        }
         // A mate folds only what this keeper has counted, so this disk has gone back unnoticed.
         if !book.has_counted(id.writer, folded) && book.awaited.insert(mate) {
             io.note("ledgers_found_behind");

@@ -343,7 +343,11 @@ impl Ledgers {
         let bare = Vec::from_iter(bare.filter(|(_, book)| !self.cannot_copy(book, io)));
         let Barrier { exposed, places, receivers, next_place, .. } = &mut self.barrier;
         let (now, piece_bytes) = (io.now, self.tuning.piece_bytes);
-        let explain = |to, message: &Message| tree.explain(&message.totals(to, &tree.shape));
+        tree.age_rises(now);
+        let explain = |to, message: &Message| {
+            let is_report = matches!(message, Message::Report(_) | Message::Totals(_));
+            tree.explain(&message.totals(to, &tree.shape), is_report, now)
+        };
         io.links.release(*next_place, now, explain, |links, to, message, place, waited_ms| {
             let counted = bare.iter().filter(|(from, _)| *from <= place);
             let is_serving = links.is_serving(to, now);
@@ -464,9 +468,9 @@ impl Ledgers {
         node: Node,
         slots: &[Slot],
         tree: &mut Tree,
-        disk: &mut dyn Storage,
+        io: &mut Io,
     ) -> Vec<u64> {
-        self.sum_exposed(tree, disk);
+        self.sum_exposed(tree, io.disk);
         let is_exposed = |slot| self.barrier.sums.by_ledger.values().any(|it| it.get(slot) > 0);
         if slots.iter().any(|&slot| is_exposed(slot)) {
             self.show_all(tree);
@@ -475,7 +479,7 @@ impl Ledgers {
             !book.behind.is_empty() || self.layout.edges().any(|it| !self.is_keeper(it, book.id))
         };
         let bare = self.books.values().filter(|it| it.bare_from().is_some() && is_lacked(it));
-        let bare = Vec::from_iter(bare.map(|it| it.id));
+        let bare = Vec::from_iter(bare.filter(|it| !self.cannot_copy(it, io)).map(|it| it.id));
         slots.iter().map(|&slot| self.durable_total(node, slot, &bare, tree)).collect()
     }
 
@@ -488,8 +492,8 @@ impl Ledgers {
             let children = tree.shape.children(node).filter(|&it| tree.shape.holds(self.me, it));
             children.fold(0, |sum, it| combine.apply(sum, self.durable_total(it, slot, bare, tree)))
         };
-        if bare.iter().any(|&it| is_under(it)) {
-            return of_children();
+        if let Some(ledger) = bare.iter().find(|&&it| is_under(it)) {
+            return of_children().max(self.books[ledger].third_copy.durable_totals.get(slot));
         }
         let Some((&ledger, added)) = exposed.next() else { return tree.total_of(node, slot) };
         match self.books.get(&ledger).filter(|_| node == ledger.into()) {
