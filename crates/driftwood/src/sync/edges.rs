@@ -117,6 +117,10 @@ impl Edges {
     /// Says whether the sync begins with an edge's second chance.
     pub(super) fn begin_sync(&mut self) -> bool {
         self.failover.begin_sync();
+        // The others may have failed only because the device was offline.
+        if self.edges.get(self.current).is_some_and(|edge| edge.is_last_resort) {
+            self.current = 0;
+        }
         let place = self.second_chance.take().and_then(|url| self.place_of(&url));
         place.inspect(|&place| self.current = place).is_some()
     }
@@ -258,6 +262,20 @@ mod tests {
 
         (0..DROPS_MAX).for_each(|_| edges.note_drop(b));
         assert_eq!(next(&edges), (a.into(), None));
+    }
+
+    #[test]
+    fn a_retired_address_is_tried_only_after_all_others_and_begins_no_sync() {
+        let [old, a, b] = ["https://old", "https://a", "https://b"];
+        let mut edges = Edges::new([old, a, b].map(Into::into).into()).unwrap();
+        edges.learn(Neighbourhood { retired: vec![old.into()], ..Neighbourhood::default() });
+        for url in [a, b] {
+            assert_eq!(edges.current().unwrap().0, url);
+            edges.note_failure(url, None);
+        }
+        assert_eq!(edges.current().unwrap().0, old);
+        edges.begin_sync();
+        assert_eq!(edges.current().unwrap().0, a);
     }
 
     #[test]
