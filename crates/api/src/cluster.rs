@@ -11,7 +11,9 @@ use driftwood_protocol::Layout;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Digest, EdgeStatus, LedgerReport, Severity, copies, export, verdict, webhooks};
+use crate::{
+    Digest, EdgeStatus, LedgerReport, Severity, copies, export, findings, verdict, webhooks,
+};
 
 const DIFFERENCE: &str =
     "the edges differ, as they do while writes spread; they agree within a minute of the last";
@@ -70,16 +72,64 @@ impl EdgeReport {
     pub fn new(edge: u16, url: String, answer: Result<(EdgeStatus, Vec<Digest>), String>) -> Self {
         let trouble = match &answer {
             Err(error) => Some(error.clone()),
-            Ok((EdgeStatus { disk_error: Some(error), .. }, _)) => {
-                Some(format!("disk failing: {error}"))
-            }
-            Ok((EdgeStatus { waits_for, .. }, _)) if !waits_for.is_empty() => {
-                Some(format!("catching up: waits for {}", copies::list(waits_for)))
-            }
-            Ok((status, _)) => (!status.caught_up).then(|| "catching up".into()),
+            Ok((status, _)) => own_trouble(status),
         };
         let (status, digests) = answer.ok().unzip();
         Self { edge, url, trouble, differs_in: BTreeSet::new(), status, digests }
+    }
+}
+
+/// What is wrong with an edge by its own word. The pattern names every field, so that a new one cannot go unjudged.
+fn own_trouble(status: &EdgeStatus) -> Option<String> {
+    let EdgeStatus {
+        disk_error,
+        waits_for,
+        caught_up,
+        // Judged in `copies`.
+        ledgers: _,
+        // In `gravest_trouble`.
+        application: _,
+        rivals: _,
+        large_joins: _,
+        export: _,
+        webhooks: _,
+        // In `findings`.
+        silent: _,
+        layout_version: _,
+        clock_s: _,
+        agreed_date: _,
+        // In the notes of `verdict`.
+        file_unapplied: _,
+        resets_await: _,
+        replace_after_s: _,
+        overdue: _,
+        away: _,
+        repairs_await: _,
+        stray_batches: _,
+        // Any load has these. They last only beside a silent link, a failing disk or a ledger in trouble.
+        carried_batches: _,
+        unsafe_batches: _,
+        unsafe_edits: _,
+        // These only describe the edge.
+        cluster: _,
+        edge: _,
+        version: _,
+        run: _,
+        uptime_s: _,
+        process: _,
+        advice: _,
+        linked: _,
+        progress: _,
+        syncs: _,
+        devices_by_sdk: _,
+        received: _,
+        sent: _,
+        events: _,
+    } = status;
+    match disk_error {
+        Some(error) => Some(format!("disk failing: {error}")),
+        None if waits_for.is_empty() => (!caught_up).then(|| "catching up".into()),
+        None => Some(format!("catching up: waits for {}", copies::list(waits_for))),
     }
 }
 
@@ -107,8 +157,11 @@ impl ClusterStatus {
             ledgers,
             digests,
         };
-        let trouble = status.gravest_trouble();
-        status.notes = verdict::notes(&status);
+        // No digest is taken of a view that follows the calendar.
+        status.agree &= findings::wrong_dates(&status).is_none();
+        let trouble = status.gravest_trouble(layout);
+        status.notes =
+            verdict::notes(&status).into_iter().chain(findings::notes(&status, layout)).collect();
         status.severity = Severity::of(&status, trouble.is_some());
         status.shortfall = trouble.or_else(|| (!agree).then(|| DIFFERENCE.into()));
         status.ok = status.shortfall.is_none();
@@ -116,20 +169,27 @@ impl ClusterStatus {
         status
     }
 
+    /// What the edges that answered have said.
+    pub(super) fn statuses(&self) -> impl Iterator<Item = &EdgeStatus> {
+        self.edges.iter().flat_map(|edge| &edge.status)
+    }
+
     /// Rows that differ are no trouble by themselves.
-    fn gravest_trouble(&self) -> Option<String> {
+    fn gravest_trouble(&self, layout: &Layout) -> Option<String> {
         if let Some((id, _)) = self.ledgers.iter().find(|(_, it)| !it.destroyed.is_empty()) {
             return Some(format!(
                 "ledger {id} has lost all its disks; restore one from a backup, or seal it"
             ));
         }
-        let statuses = || self.edges.iter().filter_map(|edge| edge.status.as_ref());
+        let statuses = || self.statuses();
         let text = if self.edges.iter().any(|edge| edge.status.is_none()) {
             "not every edge answers; start those that are down"
         } else if self.edges.iter().any(|edge| edge.trouble.is_some()) {
             "not every edge is well; see their logs, or wait if they have only just started"
         } else if self.ledgers.values().any(|ledger| ledger.trouble.is_some()) {
             "not every ledger is whole; check the network between its keepers, or wait a minute"
+        } else if let Some(trouble) = findings::trouble(self, layout) {
+            return Some(trouble);
         } else if let Some(join) = statuses().flat_map(|status| &status.large_joins).next() {
             return Some(format!(
                 "a view is suspended: {join}; delete rows, or apply a file with a better key"

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftwood_protocol::Layout;
+use driftwood_protocol::{EdgeId, Layout, LedgerId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -56,18 +56,25 @@ type Accounts<'a> = BTreeMap<u16, &'a LedgerStatus>;
 
 pub(super) fn ledgers(edges: &[EdgeReport], layout: &Layout) -> BTreeMap<u16, LedgerReport> {
     let mut ledgers = BTreeMap::<u16, (BTreeSet<u16>, Accounts)>::new();
-    let answering = BTreeSet::from_iter(edges.iter().flat_map(|it| &it.status).map(|it| it.edge));
+    let statuses = || edges.iter().flat_map(|edge| &edge.status);
+    let informed = statuses().filter(|it| it.layout_version >= layout.version());
+    let informed = BTreeSet::from_iter(informed.map(|it| it.edge));
     for ledger in layout.ledgers() {
-        // An edge that answered speaks for itself. The layout may have changed since then.
+        // An edge that has this layout, or a later one, speaks for itself.
         let keepers = layout.keepers(ledger).iter().map(|edge| edge.0);
-        let keepers = keepers.filter(|seat| !answering.contains(seat));
+        let keepers = keepers.filter(|seat| !informed.contains(seat));
         keepers.for_each(|seat| _ = ledgers.entry(ledger.0).or_default().0.insert(seat));
     }
-    for status in edges.iter().filter_map(|edge| edge.status.as_ref()) {
+    for status in statuses() {
         for kept in &status.ledgers {
-            let (keepers, accounts) = ledgers.entry(kept.ledger).or_default();
-            keepers.extend(kept.mates.iter().chain([&status.edge]));
-            accounts.insert(status.edge, kept);
+            if informed.contains(&status.edge) {
+                let keepers = kept.mates.iter().chain([&status.edge]);
+                ledgers.entry(kept.ledger).or_default().0.extend(keepers);
+            } else if !layout.keepers(LedgerId(kept.ledger)).contains(&EdgeId(status.edge)) {
+                // It has not heard that the ledger has gone to others.
+                continue;
+            }
+            ledgers.entry(kept.ledger).or_default().1.insert(status.edge, kept);
         }
     }
     let report = |(id, (keepers, accounts))| {

@@ -12,6 +12,7 @@ mod error;
 mod explain;
 mod export;
 pub mod files;
+mod findings;
 mod profile;
 mod read;
 mod schema;

@@ -38,7 +38,7 @@ pub struct EdgeStatus {
     pub cluster: u64,
     /// This edge's seat.
     pub edge: u16,
-    /// The version of Driftwood.
+    /// The version of Driftwood, and the commit that it was built from.
     pub version: String,
     /// The version of the application that is in force here: a number, a dash and a digest.
     pub application: String,

@@ -24,7 +24,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use driftwood::flow::SqlError;
-use driftwood_edge::ServeError;
+use driftwood_edge::{ServeError, ServeOptions};
 
 /// Convergent shared state, and views of it that converge too.
 #[derive(Parser)]
@@ -49,7 +49,7 @@ enum Command {
     /// Show a view's graph, and which part of it runs on devices.
     Explain(explain::Options),
     /// Run an edge: alone, or as one of a cluster.
-    Serve(driftwood_edge::ServeOptions),
+    Serve(ServeOptions),
     /// Run a cluster on this machine, make the files of one for many, or change one.
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -74,7 +74,7 @@ fn main() -> ExitCode {
     let outcome = match Arguments::parse().command {
         Command::Check(options) => check::run(&options),
         Command::Explain(options) => explain::run(&options),
-        Command::Serve(options) => serve(&options),
+        Command::Serve(options) => serve(options),
         Command::Cluster(command) => command.run(),
         Command::Token(options) => options.run(),
         Command::Auth(command) => command.run(),
@@ -99,6 +99,6 @@ fn main() -> ExitCode {
     code
 }
 
-fn serve(options: &driftwood_edge::ServeOptions) -> anyhow::Result<()> {
-    Ok(driftwood_edge::serve(options)?)
+fn serve(options: ServeOptions) -> anyhow::Result<()> {
+    Ok(driftwood_edge::serve(&ServeOptions { build: Some(driftwood_version::BUILD), ..options })?)
 }

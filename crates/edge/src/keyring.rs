@@ -32,6 +32,8 @@ pub(crate) struct Keys {
     pub relay: RelayKeys,
     /// The charter has a key seal that this edge has not got, so it cannot open the others' stamps.
     pub lacks_seal_key: bool,
+    /// The charter names some key that this edge has not got, which may have sealed earlier stamps.
+    pub lacks_any_seal_key: bool,
     credentials: Credentials,
     /// What `seal` was chosen by.
     secrets: Secrets,
@@ -159,10 +161,12 @@ impl Keys {
         let good = good_seal_keys(&[&credentials.seal], &secrets);
         let first = good.first().map(|key| fingerprint(key.as_bytes()));
         let lacks_seal_key = secrets.sealing_key().is_some_and(|it| Some(it) != first.as_deref());
+        let is_held = |name| good.iter().any(|key| fingerprint(key.as_bytes()) == name);
+        let lacks_any_seal_key = lacks_seal_key || !secrets.used_seal_keys().all(is_held);
         // A request that is under way must still not be answered under a dropped key.
         let cipher = Cipher::new(&good.join("\n")).or_else(|| Cipher::new(&new_seal_key()));
         let cipher = cipher.expect("a new key is long enough");
         let relay = RelayKeys::new(good.iter().copied());
-        Self { tls, cipher, relay, lacks_seal_key, credentials, secrets }
+        Self { tls, cipher, relay, lacks_seal_key, lacks_any_seal_key, credentials, secrets }
     }
 }

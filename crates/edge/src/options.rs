@@ -87,6 +87,10 @@ pub struct ServeOptions {
     #[arg(skip)]
     pub network: Option<Arc<dyn Network>>,
 
+    /// For a program that embeds the edge: which build that is [default: this crate's version].
+    #[arg(skip)]
+    pub build: Option<&'static str>,
+
     /// For a test rig whose machines keep their memory through the reboots that it plays.
     #[arg(skip)]
     pub allows_witness_in_memory: bool,

@@ -34,6 +34,8 @@ pub(crate) struct Tls {
     pub clients: TlsAcceptor,
     pub accept_links: TlsAcceptor,
     pub dial_links: TlsConnector,
+    /// Shows no certificate, and so gets only the other edge's greeting.
+    pub dial_unnamed: TlsConnector,
 }
 
 /// Edges check certificates at a fixed time, since those of earlier versions are good only from 1975.
@@ -75,7 +77,8 @@ impl Tls {
         let certificate = Arc::new(chain[0].clone());
 
         let edges = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
-        let edges = edges.build()?;
+        // A caller without a certificate is greeted, and then turned away.
+        let edges = edges.allow_unauthenticated().build()?;
         edges.verify_client_cert(&chain[0], &chain[1..], AnyTime::NOW)?;
         let mut accept_links =
             ServerConfig::builder_with_details(provider.clone(), Arc::new(AnyTime))
@@ -84,10 +87,12 @@ impl Tls {
                 .with_single_cert(chain.clone(), key.clone_key())?;
         accept_links.alpn_protocols = vec![SEAL_KEYS_ALPN.to_vec(), WEBHOOKS_ALPN.to_vec()];
 
-        let mut dial_links = ClientConfig::builder_with_details(provider, Arc::new(AnyTime))
+        let dialler = ClientConfig::builder_with_details(provider, Arc::new(AnyTime))
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)?;
+            .with_root_certificates(roots);
+        let mut dial_unnamed = dialler.clone().with_no_client_auth();
+        dial_unnamed.resumption = Resumption::disabled();
+        let mut dial_links = dialler.with_client_auth_cert(chain, key)?;
         dial_links.resumption = Resumption::disabled();
 
         Ok(Self {
@@ -95,6 +100,7 @@ impl Tls {
             clients,
             accept_links: acceptor(accept_links),
             dial_links: Arc::new(dial_links).into(),
+            dial_unnamed: Arc::new(dial_unnamed).into(),
         })
     }
 }
@@ -143,6 +149,12 @@ pub(crate) fn server_name(seat: EdgeId, tenure: u64) -> ServerName<'static> {
 /// Whether the first certificate in `pem` names this tenure of `seat`.
 pub(crate) fn names(pem: &str, seat: EdgeId, tenure: u64) -> bool {
     CertificateDer::from_pem_slice(pem.as_bytes()).is_ok_and(|it| vouches_for(&it, seat, tenure))
+}
+
+/// Whether the first certificate in `pem` is good for `host`.
+pub(crate) fn names_host(pem: &str, host: &str) -> bool {
+    let certificate = CertificateDer::from_pem_slice(pem.as_bytes());
+    certificate.is_ok_and(|it| host.try_into().is_ok_and(|name| is_for(&it, &name)))
 }
 
 /// The generation of the certificate that the other end of `connection` has shown.

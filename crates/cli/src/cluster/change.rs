@@ -18,7 +18,9 @@ use driftwood_client::{
 };
 use driftwood_edge::cluster::{ClusterFolder, Credentials, Rotation, is_endorsed};
 use driftwood_lattice::Lattice;
-use driftwood_protocol::{Charter, Coordinator, EdgeId, Endorsement, Goal, Progress, Testimony};
+use driftwood_protocol::{
+    Charter, Coordinator, EdgeId, Endorsement, Goal, Progress, Seals, Testimony,
+};
 use indicatif::ProgressBar;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use serde::{Serialize, de::DeserializeOwned};
@@ -69,6 +71,8 @@ pub struct Change {
     json: bool,
     /// The edges that run, but whose keys do not match the folder's, each with how they differ.
     strangers: Mutex<BTreeMap<EdgeId, &'static str>>,
+    /// The edges that have refused a request since the last pause, each with its reason.
+    refusals: Mutex<BTreeMap<EdgeId, String>>,
     /// The edges whose last answer had keys that the CA has not endorsed.
     suspects: Mutex<BTreeSet<EdgeId>>,
 }
@@ -88,6 +92,7 @@ impl Change {
             deadline: options.timeout.and_then(|timeout| Instant::now().checked_add(timeout)),
             json: options.json,
             strangers: Mutex::default(),
+            refusals: Mutex::default(),
             suspects: Mutex::default(),
         };
         change.spinner.enable_steady_tick(Duration::from_millis(100));
@@ -217,12 +222,19 @@ impl Change {
     ) -> Result<Vec<(EdgeId, T)>> {
         // Only a change of keys or seats needs it, and then the edge says so.
         let endorsement = self.folder.endorse_charter(charter).ok().map(|it| it.proof);
-        self.ask(edges, |client| {
+        // Edges make the seals and pass them on. One has all its ledger's totals, more than a request may.
+        let charter = Charter { seals: Seals::default(), ..charter.clone() };
+        let answers = self.ask(edges, |client| {
             let client = client.endorsed(endorsement.clone());
-            let testimony = client.amend_with(charter, AmendQuery::RELAY)?;
+            let testimony = client.amend_with(&charter, AmendQuery::RELAY)?;
+            // It may have that restore only from a file, and the restored folders be thrown away.
+            if testimony.charter.restoration > self.charter.restoration && !testimony.is_caught_up {
+                return Ok(None);
+            }
             let charter = self.vet(EdgeId(client.seat() as u16), &testimony.charter);
-            Ok(digest(Testimony { charter, ..testimony }))
-        })
+            Ok(Some(digest(Testimony { charter, ..testimony })))
+        })?;
+        Ok(answers.into_iter().filter_map(|(edge, answer)| Some((edge, answer?))).collect())
     }
 
     /// What may be believed of the charter that `edge` gave. The next post endorses all that is
@@ -315,6 +327,7 @@ impl Change {
             let mut strangers = self.strangers.lock().unwrap_or_else(PoisonError::into_inner);
             strangers.remove(&edge);
             strangers.extend(answer.as_ref().err().and_then(mismatch).map(|how| (edge, how)));
+            let mut refusals = self.refusals.lock().unwrap_or_else(PoisonError::into_inner);
             match answer {
                 Ok(answer) => answers.push((edge, answer)),
                 Err(
@@ -323,6 +336,11 @@ impl Change {
                     },
                 ) => {
                     bail!("edge {edge}: {error}")
+                }
+                Err(Error::Refused { code, message })
+                    if code != ErrorCode::CatchingUp && !strangers.contains_key(&edge) =>
+                {
+                    refusals.insert(edge, message);
                 }
                 Err(_) => {}
             }
@@ -340,6 +358,11 @@ impl Change {
                  the folder that has the latest keys"
             );
         }
+        let mut refusals = self.refusals.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some((edge, reason)) = std::mem::take(&mut *refusals).pop_first() {
+            what += &format!(". Edge {edge} runs, but refuses: {reason}");
+        }
+        drop(refusals);
         let message = format!("Waiting for {what}");
         if self.spinner.is_hidden() && !self.json && self.spinner.message() != message {
             eprintln!("{message}");
@@ -388,14 +411,19 @@ impl Change {
         name: &str,
         make: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        let path = self.note_path(name);
         if let Some(noted) = self.noted(name) {
             self.say("Carrying on from an earlier run.");
             return Ok(noted);
         }
         let made = make()?;
-        let written = fs::write(&path, serde_json::to_vec(&made)?);
-        written.with_context(|| format!("cannot write {}", path.display())).map(|()| made)
+        self.note(name, &made).map(|()| made)
+    }
+
+    /// Notes `what` under `name`, for a run that carries on.
+    pub fn note(&self, name: &str, what: &impl Serialize) -> Result<()> {
+        let path = self.note_path(name);
+        let written = fs::write(&path, serde_json::to_vec(what)?);
+        written.with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Drops the note, so that the next run starts afresh.

@@ -117,6 +117,11 @@ fn successor(change: &Change, options: &Options) -> Result<MemberRecord> {
 fn check_is_lost(change: &Change, edge: EdgeId) -> Result<()> {
     let answers = change.ask(change.charter.layout.edges(), Client::status)?;
     ensure!(
+        answers.iter().all(|(other, status)| *other != edge || status.disk_error.is_none()),
+        "edge {edge} still answers, though its disk takes no writes. If that cannot be mended, stop \
+         the edge, keep its data folder, and run this again; or add --force"
+    );
+    ensure!(
         answers.iter().all(|&(other, _)| other != edge),
         "edge {edge} still answers. To move it and lose nothing, use `cluster grow` and then \
          `cluster retire`; or add --force"

@@ -2,17 +2,23 @@
 //!
 //! An edge has restarted once it names another run than it did when the command first began.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Result, ensure};
 use driftwood_client::{Client, api::EdgeStatus};
 use driftwood_protocol::EdgeId;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::change::{self, Change};
 use crate::text::{counted, listed};
 
 const NOTE: &str = "restart";
+/// A later run is taken for another restart, as for another program.
+const NOTE_LIFE: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -29,27 +35,68 @@ pub struct Options {
 /// Each edge's run from before its restart.
 type Runs = BTreeMap<EdgeId, u64>;
 
+/// How far the command has come.
+#[derive(Serialize, Deserialize)]
+struct Note {
+    runs: Runs,
+    /// The edges whose turn has come.
+    reached: BTreeSet<EdgeId>,
+    /// When the last of those turns began.
+    at: SystemTime,
+}
+
 pub fn run(options: &Options) -> Result<()> {
     let change = Change::open(&options.change)?;
     let edges = match options.edges.is_empty() {
         true => Vec::from_iter(change.charter.layout.edges()),
         false => options.edges.iter().copied().map(EdgeId).collect(),
     };
-    let mut runs = change.recall(NOTE, || present_runs(&change, &edges))?;
-    if BTreeSet::from_iter(&edges) != runs.keys().collect() {
-        change.forget(NOTE);
-        runs = change.recall(NOTE, || present_runs(&change, &edges))?;
-    }
+    let (mut note, earlier) = match resume(&change, &edges)? {
+        Some(resumed) => resumed,
+        None => {
+            let runs = present_runs(&change, &edges)?;
+            (Note { runs, reached: BTreeSet::new(), at: SystemTime::now() }, Vec::new())
+        }
+    };
     let mut done = 0;
     for group in edges.chunks(if options.at_once { edges.len().max(1) } else { 1 }) {
-        restart(&change, group, &runs, options.at_once)?;
+        if !group.iter().all(|edge| note.reached.contains(edge)) {
+            note.reached.extend(group);
+            note.at = SystemTime::now();
+            change.note(NOTE, &note)?;
+        }
+        restart(&change, group, &note.runs, options.at_once)?;
         done += group.len();
         change.say(&format!("{done} of {} restarted: {}.", edges.len(), listed("edge", group)));
     }
     change.forget(NOTE);
-    let text =
+    let mut text =
         format!("Restarted {}. Each is ready, with its ledgers whole.", counted(done, "edge"));
+    if !earlier.is_empty() {
+        text += &format!(
+            " That includes {}, from before this run: if the program has changed since, run this again.",
+            listed("edge", &earlier)
+        );
+    }
     change.conclude(text, json!({ "restarted": edges }))
+}
+
+/// The note of a run that was interrupted just now, and the edges that have restarted since that began.
+fn resume(change: &Change, edges: &[EdgeId]) -> Result<Option<(Note, Vec<EdgeId>)>> {
+    let is_of_this_restart = |it: &Note| {
+        it.at.elapsed().is_ok_and(|age| age < NOTE_LIFE)
+            && it.runs.keys().eq(BTreeSet::from_iter(edges))
+    };
+    let Some(note) = change.noted(NOTE).filter(is_of_this_restart) else { return Ok(None) };
+    let mut statuses = change.ask(edges.iter().copied(), Client::status)?;
+    statuses.retain(|(edge, status)| note.runs[edge] != status.run);
+    let restarted = Vec::from_iter(statuses.into_iter().map(|(edge, _)| edge));
+    // Otherwise somebody has finished that restart by other means, and this is another.
+    if !restarted.iter().all(|edge| note.reached.contains(edge)) {
+        return Ok(None);
+    }
+    change.say("Carrying on from an earlier run.");
+    Ok(Some((note, restarted)))
 }
 
 fn present_runs(change: &Change, edges: &[EdgeId]) -> Result<Runs> {

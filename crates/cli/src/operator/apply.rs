@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftwood::App;
 use driftwood_client::{
     Client, Error, Profile,
-    api::{AmendQuery, EdgeStatus, ErrorCode},
+    api::{AmendQuery, EdgeReport, EdgeStatus, ErrorCode},
 };
 use driftwood_edge::cluster::ClusterFolder;
 use driftwood_lattice::Lattice;
@@ -64,11 +64,15 @@ struct Spread {
 
 pub fn run(options: &Options) -> Result<()> {
     let (app, profile) = (Arc::new(check::load(&options.app)?), options.access.administrator()?);
-    let (versions, seat) = gather(&profile)?;
+    let Gathered { versions, seat, reach, are_all } = gather(&profile)?;
     let base = base(&versions, options.after.as_deref())?;
     let proposal = versions.propose(app.clone(), &base);
-    let proposal = proposal.map_err(|reason| reason.in_file(options.app.display().to_string()))?;
+    let mut proposal =
+        proposal.map_err(|reason| reason.in_file(options.app.display().to_string()))?;
     let is_new = proposal.versions != versions;
+    if !is_new && !are_all {
+        proposal.reaffirm();
+    }
     let Proposal { version, changes, rivals, .. } = &proposal;
     let mut json = json!({
         "from": base.id().to_string(),
@@ -82,7 +86,7 @@ pub fn run(options: &Options) -> Result<()> {
     let plan = plan.concat().join("\n\n");
     let query = AmendQuery { force: options.force, dry_run: options.dry_run };
     if options.dry_run {
-        match hand_over(&profile, seat, &proposal, query) {
+        match hand_over(&reach, seat, &proposal, query) {
             // An operator may see the plan, but only an administrator may have an edge try it.
             Err(Error::Refused { code: ErrorCode::Forbidden, .. }) => {
                 eprintln!(
@@ -98,7 +102,7 @@ pub fn run(options: &Options) -> Result<()> {
         Answer::new(format!("{plan}\n"), json!(null)).print(false)?;
     }
 
-    hand_over(&profile, seat, &proposal, query)?;
+    hand_over(&reach, seat, &proposal, query)?;
     let Spread { having, lacking, silent } = watch(&profile, *version, options.wait)?;
     if let Some(folder) = options.access.folder() {
         // Only a note for `driftwood token`, which asks an edge about a role that is not in it.
@@ -129,7 +133,7 @@ pub struct Started {
 pub fn at_start(folder: &ClusterFolder, app: &Arc<App>, file: &Path) -> Result<Started> {
     let profile =
         folder.administrator().or_else(|_| Profile::load(&folder.operator_profile_path()))?;
-    let (versions, seat) = gather(&profile)?;
+    let Gathered { versions, seat, reach, .. } = gather(&profile)?;
     let base = base(&versions, None)?;
     if !folder.is_edit(app, &versions) {
         return Ok(Started { version: base, plan: None });
@@ -144,7 +148,7 @@ pub fn at_start(folder: &ClusterFolder, app: &Arc<App>, file: &Path) -> Result<S
     };
     let proposal = versions.propose(app.clone(), &base);
     let proposal = proposal.map_err(|why| refused(format!("{}; {}", why.message, why.help)))?;
-    hand_over(&profile, seat, &proposal, AmendQuery::default())
+    hand_over(&reach, seat, &proposal, AmendQuery::default())
         .map_err(|error| refused(error.to_string()))?;
     let Spread { lacking, .. } = watch(&profile, proposal.version, START_WAIT)?;
     ensure!(lacking.is_empty(), "the edited file has not reached the edges {lacking:?}; try again");
@@ -162,9 +166,22 @@ fn hand_over(
     Client::starting_at(profile, seat)?.amend_with(&charter, query).map(drop)
 }
 
-/// All the versions that edges have, and an edge that answers. Edges that say the same have the same.
-fn gather(profile: &Profile) -> Result<(Versions, usize)> {
-    let edges = survey::take(profile, &ProgressBar::hidden())?.edges.into_iter();
+/// The versions that the answering edges have.
+struct Gathered {
+    versions: Versions,
+    /// Whether every edge has answered. A silent one may have a later file.
+    are_all: bool,
+    /// An edge that answers, and a profile that has it.
+    seat: usize,
+    reach: Profile,
+}
+
+/// Edges that say the same have the same.
+fn gather(given: &Profile) -> Result<Gathered> {
+    let surveyed = survey::look(given, &ProgressBar::hidden())?;
+    let are_all =
+        surveyed.cluster.edges.iter().all(|it| it.status.is_some() || !is_listed(given, it));
+    let (edges, profile) = (surveyed.cluster.edges.into_iter(), &surveyed.profile);
     let mut answering = Vec::from_iter(edges.filter_map(|it| Some((it.edge.into(), it.status?))));
     // One that is catching up may know only the file that it was started with.
     if answering.iter().any(|(_, status)| status.caught_up) {
@@ -185,7 +202,12 @@ fn gather(profile: &Profile) -> Result<(Versions, usize)> {
         ensure!(versions.admits(&more), "edges {first} and {seat} run unrelated SQL files");
         versions.merge(&more);
     }
-    Ok((versions, first))
+    Ok(Gathered { versions, are_all, seat: first, reach: surveyed.profile })
+}
+
+/// An edge that a profile leaves out may be beyond its user's reach, so its silence says nothing.
+fn is_listed(profile: &Profile, edge: &EdgeReport) -> bool {
+    profile.edges.get(usize::from(edge.edge)).is_some_and(|url| !url.is_empty())
 }
 
 fn base(versions: &Versions, after: Option<&str>) -> Result<Version> {
@@ -221,7 +243,8 @@ fn watch(profile: &Profile, version: VersionId, wait: Duration) -> Result<Spread
     let progress = ProgressBar::new(profile.edges.len() as u64).with_style(style);
     let (name, started) = (version.to_string(), Instant::now());
     loop {
-        let edges = survey::take(profile, &ProgressBar::hidden())?.edges;
+        let mut edges = survey::take(profile, &ProgressBar::hidden())?.edges;
+        edges.retain(|it| it.status.is_some() || is_listed(profile, it));
         let seats = |test: &dyn Fn(Option<&EdgeStatus>) -> bool| {
             edges.iter().filter(|edge| test(edge.status.as_ref())).map(|edge| edge.edge).collect()
         };

@@ -10,10 +10,10 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_client::{
-    Client, Profile,
+    Client, Error, Profile,
     api::{ClusterStatus, LedgerStatus},
 };
-use driftwood_edge::cluster::is_endorsed;
+use driftwood_edge::cluster::{ClusterFolder, is_endorsed};
 use driftwood_protocol::{EdgeId, Layout, LedgerId};
 use driftwood_store::{SNAPSHOT_FILE, verify_snapshot};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
@@ -23,11 +23,12 @@ use serde_json::json;
 use super::{
     Site,
     manifest::{Manifest, Receipt, Snapshot, now_ms},
+    wholeness::{check_no_ledger_is_short, has_whole_writes, may_have_mixed_writes},
 };
 use crate::{
     answer::Answer,
     cluster::change::{self, Change},
-    operator::status::survey,
+    operator::status::survey::{self, Surveyed},
     text::counted,
 };
 
@@ -43,7 +44,7 @@ pub struct Options {
     /// Keep the snapshots that an interrupted backup has finished there. The backup is then as old as they are.
     #[arg(long)]
     resume: bool,
-    /// Also copy keepers that reach no mate, and so may lack something that was folded.
+    /// Take it though it may lack counts: from keepers that reach no mate, of a short ledger, or amid too many edits.
     #[arg(long)]
     anyway: bool,
     #[command(flatten)]
@@ -54,24 +55,27 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
     let (mut folder, began_ms, began) = (site.folder()?, now_ms(), Instant::now());
     let updated_folder =
         || Change::open(&change::Options::of(site.cluster.clone())).map(|it| it.folder);
-    let mut profile = folder.administrator()?;
-    let mut client = Client::starting_at(&profile, 0)?;
-    let charter = match client.charter() {
-        Err(driftwood_client::Error::Refused { .. }) if folder.spare_token_key().is_some() => {
-            folder = updated_folder()?;
-            profile = folder.administrator()?;
-            client = Client::starting_at(&profile, 0)?;
-            client.charter()?
+    let is_refused = |folder: &ClusterFolder| -> Result<bool> {
+        let answer = Client::starting_at(&folder.administrator()?, 0)?.status();
+        match answer {
+            Err(Error::Refused { .. }) if folder.spare_token_key().is_some() => Ok(true),
+            answer => Ok(answer.map(|_| false)?),
         }
-        charter => charter?,
     };
-    let survey = survey::take(&profile, &ProgressBar::hidden())?;
-    // A survey that no edge has answered knows of no ledger, and so finds none wanting.
+    if is_refused(&folder)? {
+        folder = updated_folder()?;
+    }
+    let Surveyed { cluster: survey, charter, profile, informant } =
+        survey::look(&folder.administrator()?, &ProgressBar::hidden())?;
+    let informant = informant.context("no edge answers; see `driftwood status`, and try again")?;
     ensure!(
         charter.layout.ledgers().all(|ledger| survey.ledgers.contains_key(&ledger.0)),
         "the edges have not said how every ledger stands; see `driftwood status`, and try again"
     );
     let mut sources = choose_sources(&survey, &charter.layout, *anyway)?;
+    if !anyway {
+        check_no_ledger_is_short(&profile, &survey)?;
+    }
     let _lock = claim(backup).with_context(|| format!("cannot back up to {}", backup.display()))?;
     let (cluster, era) = (folder.file().id, charter.era());
     let mut kept = sift(backup, |it| *resume && (it.cluster, it.era) == (cluster, era))?;
@@ -91,8 +95,22 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
     let taken: Result<Vec<_>> = threads.install(|| sources.into_par_iter().map(take).collect());
     progress.finish_and_clear();
     let began_ms = kept.iter().map(|it| it.began_ms).fold(began_ms, u64::min);
+    let is_resumed = !kept.is_empty();
     let snapshots = Vec::from_iter(kept.into_iter().chain(taken?).map(|it| it.snapshot));
-    ensure!(client.charter()?.era() == era, "the cluster changed meanwhile; try again");
+    let last_era = Client::starting_at(&profile, informant)?.charter()?.era();
+    ensure!(last_era == era, "the cluster changed meanwhile; try again");
+    if !anyway
+        && snapshots.len() > 1
+        && (is_resumed
+            || may_have_mixed_writes(&survey, &survey::take(&profile, &ProgressBar::hidden())?))
+        && !has_whole_writes(backup, &snapshots)?
+    {
+        sift(backup, |_| false)?;
+        bail!(
+            "the tables changed so much between the snapshots that a write might be restored without \
+             its adds. Try again when fewer rows are written, or use --anyway"
+        );
+    }
 
     if charter.restoration < folder.file().charter().restoration {
         // That takes a restore on which no edge runs out of the folder, or says why it cannot.
@@ -105,6 +123,7 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
             .vet(&charter, |it| is_endorsed(&profile.ca, it.subject.as_bytes(), &it.proof)),
     )?;
     fs::copy(folder.path().join("cluster.toml"), backup.join("cluster.toml"))?;
+    File::open(backup.join("cluster.toml"))?.sync_all()?;
     let text = format!(
         "{} has {} in {}: {}, in {:.1?}. It has none of the cluster's keys.",
         backup.display(),
@@ -205,12 +224,14 @@ fn choose_sources(
         // A keeper that is cut off cannot know that its mates have folded without it.
         let whole = books.iter().filter(|(edge, book)| {
             book.ledger == id
+                && ledger.keepers.contains(edge)
                 && has_arrived(*edge, book)
                 && (book.folding && !book.copying_export || anyway)
                 && !ledger.behind.contains(edge)
         });
         let best = whole.max_by_key(|(edge, book)| {
-            (book.folding, !book.copying_export, book.writers > 0, sources.contains_key(edge))
+            let has_counted = (book.writers > 0, book.uncounted == 0);
+            (book.folding, !book.copying_export, has_counted, sources.contains_key(edge))
         });
         let (edge, _) = best.with_context(|| {
             format!("no keeper is known to have all of ledger {id}; see `driftwood status`, or use --anyway")

@@ -5,7 +5,9 @@ mod charter;
 mod doubts;
 mod manifest;
 mod restore;
+mod scratch;
 mod seal;
+mod wholeness;
 
 use std::path::PathBuf;
 

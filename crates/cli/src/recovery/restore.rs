@@ -8,18 +8,18 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use driftwood_edge::cluster::is_endorsed;
 use driftwood_protocol::{Charter, EdgeId, Endorsement, Salvage, Tuning, copy_ledger};
-use driftwood_store::{Options as StoreOptions, Store};
+use driftwood_store::Store;
 use indicatif::{ProgressBar, ProgressIterator};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tempfile::TempDir;
 
 use super::{
     Site,
     charter::{
         begin_anew, for_data_folders, known_keys, next_restoration, restored_charter, seating,
     },
-    manifest::{Manifest, Snapshot},
+    manifest::Manifest,
+    scratch::Scratch,
 };
 use crate::{answer::Answer, operator::status::survey, text::counted};
 
@@ -182,43 +182,6 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         format!("Wrote {count}, from {first} on. Start each edge on its own.\n{next}{files}");
     Answer::of_change(text, json!({ "folders": targets, "backup_ms": manifest.began_ms }))
         .print(site.json)
-}
-
-/// Where copies of a backup's snapshots are opened: beside the data folders, so that one can be renamed.
-struct Scratch<'a> {
-    backup: &'a Path,
-    parent: PathBuf,
-    /// Named after the first data folder, so that the next run finds what a killed one has left.
-    copies: TempDir,
-    witnesses: TempDir,
-}
-
-impl<'a> Scratch<'a> {
-    fn beside(target: &Path, backup: &'a Path) -> Result<Self> {
-        let target = std::path::absolute(target)?;
-        let parent = target.parent().context("the data folder cannot be the root")?.to_owned();
-        fs::create_dir_all(&parent)?;
-        let name = target.with_added_extension("restoring");
-        _ = fs::remove_dir_all(&name);
-        let name = name.file_name().context("the data folder has no name")?;
-        let copies = tempfile::Builder::new().prefix(name).rand_bytes(0).tempdir_in(&parent)?;
-        Ok(Self { backup, parent, copies, witnesses: tempfile::tempdir()? })
-    }
-
-    fn open(&self, snapshot: &Snapshot) -> Result<(Store, TempDir)> {
-        let copy = tempfile::tempdir_in(&self.copies)?;
-        snapshot.copy(self.backup, copy.path())?;
-        self.store_in(copy)
-    }
-
-    fn empty(&self) -> Result<(Store, TempDir)> {
-        self.store_in(tempfile::tempdir_in(&self.copies)?)
-    }
-
-    fn store_in(&self, folder: TempDir) -> Result<(Store, TempDir)> {
-        let options = StoreOptions { witness_folder: self.witnesses.path().into() };
-        Ok((Store::open(folder.path(), options)?, folder))
-    }
 }
 
 /// The folder appears whole, or not at all. A ledger that is newer than the backup starts empty.

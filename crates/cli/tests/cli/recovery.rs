@@ -455,6 +455,21 @@ fn a_backup_that_resumes_keeps_its_whole_snapshots_and_their_age() {
 }
 
 #[test]
+fn a_resumed_backup_is_refused_if_the_logs_do_not_reach_back_to_its_first_snapshot() {
+    let site = Site::new(6);
+    let second = &site.desk.json("backup saved")["snapshots"][1]["edge"];
+    site.desk.shell(&format!("rm -r saved/manifest.json saved/edge-{second}"));
+    let payload =
+        || String::from_iter((0..4000).map(|_| format!("{:016x}", rand::random::<u64>())));
+    let row =
+        |id| format!("{}\n", json!({"id": id, "contract": 1, "cap": 1, "payload": payload()}));
+    site.desk.feed("import campaigns", &String::from_iter((0..200).map(row))).unwrap();
+    site.desk.run("status --wait 60");
+    site.desk.fails("backup saved --resume", "restored without its adds");
+    site.desk.run("backup saved --resume");
+}
+
+#[test]
 fn an_interrupted_restore_goes_on_with_the_folders_that_it_has_not_written() {
     let mut site = Site::new(3);
     site.add_campaign(7);

@@ -81,10 +81,14 @@ impl ClusterFolder {
         Ok(Credentials { key: read(&self.key_path(seat))?, ..Credentials::default() })
     }
 
-    /// Whether the folder has a certificate for `seat` that may still link.
+    /// Whether the folder has a certificate for `seat` that may still link, at the seat's present address.
     pub fn may_link(&self, seat: u16) -> bool {
-        let generation = read(&self.key_path(seat)).map(|pem| crate::tls::generation_of(&pem));
-        self.is_issued(seat) && generation.is_ok_and(|it| it >= self.file().keys.generation_floor)
+        let (file, pem) = (self.file(), read(&self.key_path(seat)).unwrap_or_default());
+        // A restore may have given the seat's number to another machine.
+        let mut hosts = file.edges.get(usize::from(seat)).into_iter().flat_map(|it| it.hosts());
+        self.is_issued(seat)
+            && crate::tls::generation_of(&pem) >= file.keys.generation_floor
+            && hosts.all(|host| crate::tls::names_host(&pem, host))
     }
 
     /// Makes the keys of the machine that now holds `seat`, unless the folder has them.

@@ -145,6 +145,22 @@ impl ClusterFolder {
         self.save_as(CLUSTER_FILE)
     }
 
+    /// The folder of an edge that runs alone, and now listens at `addresses`. Nothing is written yet.
+    pub(crate) fn with_lone_address(mut self, addresses: Addresses) -> Self {
+        if self.file.charter().roster.is_portless() {
+            self.file.edges = vec![addresses];
+        }
+        self
+    }
+
+    /// Puts [that address](Self::with_lone_address) into `cluster.toml`.
+    pub(crate) fn save_lone_address(&self) -> Result<(), ClusterError> {
+        self.clone().rewrite(|stored| match stored.roster.is_portless() {
+            true => Charter { roster: self.file.charter().roster, ..stored },
+            false => stored,
+        })
+    }
+
     fn lock(&self) -> Result<fs::File, ClusterError> {
         let lock = fs::File::open(&self.path).and_then(|folder| folder.lock().map(|()| folder));
         lock.map_err(|error| ClusterError::Io(self.path.clone(), error))

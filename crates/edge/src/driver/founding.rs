@@ -38,7 +38,10 @@ impl Founding {
     fn allows(&self, standing: Standing, edge: &Edge) -> bool {
         use Provenance::{Blank, Disowned, Rebooted};
         match standing {
-            Standing::Found(id) => !self.is_used(id),
+            // Among several edges it is a restore's word, and says nothing of a disk that no restore wrote.
+            Standing::Found(id) => {
+                !self.is_used(id) && (edge.is_unfounded() || !edge.has_unconfirmed_restore())
+            }
             // A lone edge is founded in its first commit. Others may start again before they catch up.
             Standing::First if edge.is_unfounded() => matches!(self.provenance, Blank | Rebooted),
             Standing::First => self.provenance != Disowned,

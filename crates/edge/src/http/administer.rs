@@ -67,7 +67,10 @@ pub(super) async fn amend(
     let (mut charter, _charge) =
         service.receive_json::<Box<Charter>>(body, CHARTER_BYTES_MAX).await?;
     let mut known = Charter::clone(&service.charter.borrow());
-    check_restoration(&charter, &known)?;
+    if let Err(refusal) = check_restoration(&charter, &known) {
+        // An edge that has yet to catch up may be the one that names the wrong restore.
+        return service.check_keys_are_current().await.and(Err(refusal));
+    }
     let (guarded, subject) = (known.guarded_parts(), charter.guarded_parts());
     // Other edges will ask for the same proof, so it goes into the charter.
     let proof = service.check_endorsement(subject.as_bytes(), &headers);

@@ -7,7 +7,7 @@ use axum::{
     response::IntoResponse,
 };
 use driftwood_flow::{RelationId, Replica};
-use driftwood_protocol::{Caller, EdgeId, Status};
+use driftwood_protocol::{Caller, EdgeId, Layout, Status};
 use serde::Deserialize;
 
 use super::{Service, Shared, auth::require_operator, body};
@@ -157,13 +157,13 @@ impl Service {
             destroyed: ledger.destroyed,
             copying_export: ledger.is_copying_export,
         });
-        let is_alone = self.charter.borrow().layout.is_alone(self.seat);
+        let advice = advise(&core, &self.charter.borrow().layout);
         let (wire, batches) = (&self.metrics.link_wire, &self.metrics.link_batches);
         let seal_trouble = self.check_seal_key().err().map(|failure| failure.detail.message);
         Ok(EdgeStatus {
             cluster: self.cluster,
             edge: self.seat.0,
-            version: env!("CARGO_PKG_VERSION").to_owned(),
+            version: self.build.to_owned(),
             application: self.version().id().to_string(),
             rivals: self.charter.borrow().versions.rivals().map(|id| id.to_string()).collect(),
             large_joins: core.large_joins.iter().map(ToString::to_string).collect(),
@@ -176,7 +176,7 @@ impl Service {
             process: crate::process::cost(),
             caught_up: !core.catching_up && !core.is_behind && seal_trouble.is_none(),
             waits_for: seats(&core.waits_for),
-            advice: advise(&core, is_alone).or(seal_trouble),
+            advice: advice.or(seal_trouble),
             disk_error: disk_failure.map(|failure| failure.detail.message),
             linked: links(true),
             silent: links(false),
@@ -210,15 +210,21 @@ impl Service {
     }
 }
 
-fn advise(status: &Status, is_alone: bool) -> Option<String> {
+fn advise(status: &Status, layout: &Layout) -> Option<String> {
     if !status.catching_up {
         let advice = "It lacks writes that other edges have, because its disk had failed or it cannot keep up. \
              It fetches them once it has room on its disk, CPU and links.";
         return status.is_behind.then(|| advice.into());
     }
     let stop = format!("`driftwood cluster stop-waiting {}`", status.id);
+    if let Some(seat) = status.waits_for.iter().find(|&&it| layout.is_retired(it)) {
+        return Some(format!(
+            "It waits for edge {seat}, which has not finished retiring. Start it, or if it is gone, \
+             `driftwood cluster retire {seat} --gone`. To serve without what it holds, {stop}."
+        ));
+    }
     Some(match status.waits_for[..] {
-        [] if is_alone => {
+        [] if layout.is_alone(status.id) => {
             "Its disk is empty or old, or its witness is gone, and its cluster.toml has no other edge. If the \
              cluster has grown, give it the present file, or let the others reach it. If not, \
              restore a backup, or run `driftwood cluster found` on its machine to go on as it is."

@@ -96,6 +96,7 @@ pub(crate) const BUFFERS_BYTES: usize = 128 << 20;
 pub(crate) struct Service {
     pub cluster: u64,
     pub seat: EdgeId,
+    pub build: &'static str,
     /// As it is on the disk. It changes just after the commit that changes it.
     pub charter: watch::Receiver<Arc<Charter>>,
     pub inbox: Inbox,

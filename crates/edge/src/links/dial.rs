@@ -11,7 +11,7 @@ use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
     time::{Instant, sleep, timeout},
 };
-use tokio_rustls::client::TlsStream;
+use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use super::{
     HEARTBEAT, Links, PATIENCE, REPLACED,
@@ -138,9 +138,22 @@ impl Dialler {
     }
 
     async fn connect(&self, member: &MemberRecord) -> io::Result<(TlsStream<Socket>, Peer)> {
+        let keys = self.links.keyring.keys();
+        let outcome = self.connect_by(&keys.tls.dial_links, member).await;
+        if outcome.as_ref().is_err_and(is_alert) {
+            // The cluster may have been restored, and have changed its CA since. Its greeting would say so.
+            _ = self.connect_by(&keys.tls.dial_unnamed, member).await;
+        }
+        outcome
+    }
+
+    async fn connect_by(
+        &self,
+        connector: &TlsConnector,
+        member: &MemberRecord,
+    ) -> io::Result<(TlsStream<Socket>, Peer)> {
         let (links, address) = (&self.links, &member.peer);
         let socket = links.socket(links.network.dial(self.to, address).await?);
-        let connector = links.keyring.keys().tls.dial_links.clone();
         // The handshake proves the seat: it is the name that the certificate must have.
         let mut stream =
             connector.connect(tls::server_name(self.to, member.tenure), socket).await?;
@@ -179,6 +192,13 @@ impl Dialler {
         }
         stream.shutdown().await
     }
+}
+
+/// Whether the other end has broken off, as it does when it refuses a certificate. A reset may overtake its alert.
+fn is_alert(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|it| it.downcast_ref());
+    matches!(cause, Some(rustls::Error::AlertReceived(_)))
+        || matches!(error.kind(), io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe)
 }
 
 /// Fails when the other end closes or falls silent, or either end is shut out.

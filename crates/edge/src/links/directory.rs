@@ -105,7 +105,7 @@ impl Directory {
         require(
             theirs.number == own.number,
             "it is from before the restore that this edge names. If no edge runs on that restore, \
-             delete the line `restoration` from cluster.toml, and start this edge on an empty folder",
+             restart this one, on its data, with the cluster.toml of an edge that serves",
         )
     }
 

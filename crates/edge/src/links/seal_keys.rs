@@ -9,7 +9,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::watch,
     task::{JoinSet, spawn_blocking},
-    time::sleep,
+    time::timeout,
 };
 
 use super::{Links, directory::Peer};
@@ -17,22 +17,28 @@ use crate::tls;
 
 /// Between asking one edge and the next. A silent one does not hold up the others.
 const PAUSE: Duration = Duration::from_millis(250);
+/// It slows to this for an earlier key, which after an interrupted rotation no edge may have.
+const PAUSE_MAX: Duration = Duration::from_secs(10);
 const KEYS_BYTES_MAX: u64 = 1 << 20;
 
-/// Asks edges at random, whenever and for as long as this one lacks the key that seals.
+/// Asks edges at random, whenever and for as long as this one lacks a key that seals, or once did.
 pub(crate) async fn fetch_seal_keys(
     links: Arc<Links>,
     mut charters: watch::Receiver<Arc<Charter>>,
 ) {
     loop {
-        let mut attempts = JoinSet::new();
-        while links.keyring.keys().lacks_seal_key {
+        let (mut attempts, mut pause) = (JoinSet::new(), PAUSE);
+        while links.keyring.keys().lacks_any_seal_key {
             let charter = charters.borrow().clone();
             let others = charter.layout.edges().filter(|&edge| edge != links.hello.seat);
             if let Some(edge) = others.choose(&mut rand::rng()) {
                 attempts.spawn(fetch(links.clone(), edge));
             }
-            sleep(PAUSE).await;
+            if let Ok(Err(_closed)) = timeout(pause, charters.changed()).await {
+                return;
+            }
+            let is_urgent = links.keyring.keys().lacks_seal_key;
+            pause = if is_urgent { PAUSE } else { PAUSE_MAX.min(pause + PAUSE) };
             while attempts.try_join_next().is_some() {}
         }
         drop(attempts);

@@ -130,6 +130,7 @@ impl Server {
             origins,
             public_certificate,
             metrics,
+            build: options.build.unwrap_or(env!("CARGO_PKG_VERSION")),
             file_digest: app.digest(),
             started: Instant::now(),
             // Many JSON readers hold only 53 bits.
@@ -155,6 +156,7 @@ impl Server {
         let driver = Driver::open(identity, store, events, outbox, packs, service.metrics.clone())?;
         // Only now, so that a folder which is refused is left as it was.
         if options.cluster.is_none() {
+            folder.save_lone_address()?;
             seat::redirect_operator(&folder, &url)?;
         }
         // However the core ends, even by a panic, the rest of the edge stops with it.

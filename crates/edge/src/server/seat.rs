@@ -72,7 +72,7 @@ impl Seat {
         let addresses = Addresses { client: address.to_string(), peer: address.to_string() };
         let url = addresses.url();
         let folder = if ClusterFolder::exists(path) {
-            ClusterFolder::open(path)?
+            ClusterFolder::open(path)?.with_lone_address(addresses)
         } else {
             ClusterFolder::create(path, vec![addresses])?
         };

@@ -157,6 +157,12 @@ impl Coordinator {
                 audience.extend(layout.ledgers_of(edge).flat_map(|it| layout.keepers(it)));
             }
             audience.extend(layout.unsettled().into_iter().map(|(_, edge)| edge));
+            // Some of the old edges may be given seats in the new ledgers.
+            if matches!(self.goal, Goal::Grow(_)) && layout.joining().next().is_some() {
+                let grown = layout.admitting(&self.subjects());
+                let new = grown.ledgers().skip(layout.ledgers().len());
+                audience.extend(new.flat_map(|ledger| grown.keepers(ledger)));
+            }
             if let Goal::Retire { edge, .. } = self.goal {
                 audience.extend(layout.spares_for(edge));
             }
@@ -223,7 +229,10 @@ impl Coordinator {
         let absent = Vec::from_iter(joining.iter().copied().filter(is_absent));
         Ok(match (joining.is_empty(), absent.is_empty()) {
             (true, _) => self.settle(heard).unwrap_or(Step::Wait(Progress::Done)),
-            (false, true) => layout.admitting(&joining).into(),
+            (false, true) => {
+                let answering = Vec::from_iter(heard.keys().copied());
+                layout.admitting(&joining).begun_by(&answering, layout).into()
+            }
             (false, false) => Step::Wait(Progress::Newcomers(absent)),
         })
     }
@@ -239,7 +248,7 @@ impl Coordinator {
         let testimony = heard.get(&edge);
         let is_gone = may_be_gone && testimony.is_none();
         // A seal was interrupted. Writes since then are for a ledger that has no keepers to hand them to.
-        if !is_gone && layout.ledgers().all(|ledger| self.charter.seals.contains(ledger)) {
+        if !is_gone && !self.charter.has_open_ledger() {
             return self.succeed(LedgerId(0), heard);
         }
         if layout.is_retired(edge) {

@@ -201,6 +201,11 @@ impl Charter {
             | self.election.merge_after(&self.layout, &parts.election)
     }
 
+    /// Whether any ledger is not sealed.
+    pub(crate) fn has_open_ledger(&self) -> bool {
+        self.layout.ledgers().any(|ledger| !self.seals.contains(ledger))
+    }
+
     /// Equal for equal charters.
     pub fn digest(&self) -> u64 {
         let digest = self.dated(xxh3_64(&stored::encode(self)));

@@ -45,6 +45,11 @@ impl Roster {
         self.0.iter().map(|(&edge, member)| (edge, member))
     }
 
+    /// Whether it has one edge, with no port for others. No other edge has a copy of such a roster.
+    pub fn is_portless(&self) -> bool {
+        self.0.len() == 1 && self.0.values().all(|it| !it.client.is_empty() && it.client == it.peer)
+    }
+
     /// The tenure of the machine that holds the seat.
     pub fn tenure(&self, edge: EdgeId) -> u64 {
         self.get(edge).map_or(0, |member| member.tenure)

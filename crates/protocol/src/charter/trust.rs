@@ -111,6 +111,11 @@ impl Secrets {
         self.seal_keys.iter().rev().map(|(_, key)| key.as_str())
     }
 
+    /// Those of them that may have sealed something.
+    pub fn used_seal_keys(&self) -> impl Iterator<Item = &str> {
+        self.seal_keys.iter().filter(|&it| *it <= self.sealing).map(|(_, key)| key.as_str())
+    }
+
     /// The key that seals, if a rotation has named one.
     pub fn sealing_key(&self) -> Option<&str> {
         Some(self.sealing.1.as_str()).filter(|key| !key.is_empty())

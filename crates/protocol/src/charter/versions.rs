@@ -53,6 +53,15 @@ pub struct Proposal {
     pub rivals: Vec<(VersionId, SqlError)>,
 }
 
+impl Proposal {
+    /// Gives a file that is in force already a new number, since a silent edge may have superseded it.
+    /// It passes the number that such an edge would have taken, whose file so becomes the rival.
+    pub fn reaffirm(&mut self) {
+        self.version.number = self.version.number.saturating_add(2);
+        self.versions.0.entry(self.version.digest).and_modify(|it| it.number = self.version.number);
+    }
+}
+
 impl Versions {
     /// Those of a cluster that starts with `app`.
     pub fn founded(app: Arc<App>) -> Self {

@@ -13,7 +13,7 @@ use super::{
     handover::Recipients,
     links::Neighbours,
     message::{Envelope, Message, SentCharter, Topic},
-    restoring::restored_key,
+    restoring::{restored_key, unconfirmed_restore_key},
     tree::{Reports, Shape},
     tuning::DETOUR_MS,
 };
@@ -47,6 +47,8 @@ pub(super) struct Amendments {
     is_corroborated: bool,
     /// A restore wrote this disk.
     is_restored: bool,
+    /// Only the file that this disk began with says that any edge runs on the charter's restore.
+    is_restore_unconfirmed: bool,
     is_endorsed: Box<dyn Fn(&Endorsement) -> bool + Send + Sync>,
 }
 
@@ -62,9 +64,20 @@ impl Amendments {
         given: &Charter,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
-        let charter: Charter = match Charter::load(disk)? {
+        let mut is_restore_unconfirmed = disk.get(&unconfirmed_restore_key()).is_some();
+        let mut charter: Charter = match Charter::load(disk)? {
+            // The restore was thrown away. This disk has only what clients have saved on it, which any history can take.
+            Some(charter) if is_restore_unconfirmed && given.restoration < charter.restoration => {
+                let charter = Charter { restoration: given.restoration, ..charter };
+                charter.save(disk);
+                charter
+            }
             Some(charter) => charter,
             None => {
+                is_restore_unconfirmed = given.restoration > 0;
+                if is_restore_unconfirmed {
+                    disk.put(&unconfirmed_restore_key(), &[1]);
+                }
                 let mut charter = given.clone();
                 if charter.versions.current().is_none() {
                     charter.versions = Versions::founded(app.clone());
@@ -73,6 +86,13 @@ impl Amendments {
                 charter
             }
         };
+        // An edge that runs alone is wherever it was last started.
+        let is_same_tenure = given.roster.tenure(EdgeId(0)) == charter.roster.tenure(EdgeId(0));
+        let is_lone = given.roster.is_portless() && charter.roster.is_portless() && is_same_tenure;
+        if is_lone && charter.roster != given.roster {
+            charter.roster = given.roster.clone();
+            charter.save(disk);
+        }
         let version = charter.versions.current().ok_or(OpenError::Damaged("charter"))?;
         if !version.app.is_related_to(app) {
             return Err(OpenError::Foreign("application"));
@@ -93,6 +113,7 @@ impl Amendments {
             fetch_at: 0,
             is_corroborated: false,
             is_restored: disk.get(&restored_key()).is_some(),
+            is_restore_unconfirmed,
             is_endorsed: Box::new(|_| false),
         })
     }
@@ -122,6 +143,13 @@ impl Amendments {
     pub fn on_caught_up_digest(&mut self, from: EdgeId, digest: u64) {
         self.is_corroborated |= self.charter.layout.stage(from) != Some(Stage::Joining)
             && (digest == self.digest || self.covered.contains(&digest));
+    }
+
+    /// The edge is about to have data of its charter's restore, and so belongs to that for good.
+    pub fn confirm_restore(&mut self, disk: &mut dyn Storage) {
+        if std::mem::take(&mut self.is_restore_unconfirmed) {
+            disk.delete(&unconfirmed_restore_key());
+        }
     }
 
     /// Merges and saves. If that changed the charter, returns what it was before.
@@ -217,6 +245,11 @@ impl Edge {
     /// before that: a file may name a restore whose data folders were thrown away.
     pub fn has_restored_data(&self) -> bool {
         self.state.amendments.is_restored || !self.identity.catching_up
+    }
+
+    /// Whether its disk began empty under a file that names a restore, of which it has had no data yet.
+    pub fn has_unconfirmed_restore(&self) -> bool {
+        self.state.amendments.is_restore_unconfirmed
     }
 
     /// Whether it has just started, new or in doubt, and may be about to hear of later rules. Its shell should
@@ -335,7 +368,9 @@ impl Edge {
             |ledger| was_alone_in_doubt || has_missed_some && layout.is_arriving(ledger, me);
         // An edge in doubt cannot tell whether it voted for a later layout than this.
         let is_alone = layout.is_alone(me) && !identity.catching_up;
-        identity.may_vote &= !has_missed_some;
+        // The first disk in a seat has every vote that the seat has given.
+        let may_have_forgotten = identity.catching_up || state.roll_call.has_a_predecessor();
+        identity.may_vote &= !(has_missed_some && may_have_forgotten);
         identity.save(io.disk);
         state.edits.set_alone(is_alone, io.disk);
         state.ledgers.show_all(&mut state.tree);

@@ -405,6 +405,9 @@ impl CatchUp {
             state.edits.after_counts.note(&answer.after_counts, io.disk);
             state.views.refresh();
         }
+        if answer.credit.hops == WHOLE {
+            state.amendments.confirm_restore(io.disk);
+        }
         state.tree.hear(&answer.totals, io.disk);
         state.own_adds.hear(&answer.bounds, &mut state.ledgers, &mut state.tree, io);
         for (ledger, summary) in &answer.summaries {
@@ -434,6 +437,7 @@ impl CatchUp {
             self.requested.insert(from);
             return Ok(());
         }
+        state.quorum.adopt_notes(&answer.lasting_notes, io.disk);
         if answer.is_caught_up {
             state.quorum.vouch_for(from, io.disk);
         }
@@ -540,6 +544,11 @@ pub(super) fn answer(
             is_caught_up: !identity.catching_up,
             vouches: state.quorum.vouches_for(from),
             absences: state.quorum.absences_of(from),
+            lasting_notes: state
+                .quorum
+                .all_lasting_notes()
+                .filter(|_| ask.is_catching_up)
+                .collect(),
             has_third_copies: carried
                 .iter()
                 .all(|it| state.ledgers.has_copy_beside(from, it.id, io.links)),

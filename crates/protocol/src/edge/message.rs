@@ -1,5 +1,7 @@
 //! Everything that edges say to each other. Any message may be lost, repeated or overtaken.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use driftwood_lattice::{Dot, DotSet};
 use driftwood_wire::Features;
@@ -18,7 +20,7 @@ use super::{
     links::{Places, Session, Silent},
     outage::Progress,
     own_adds::Bounds,
-    quorum::Absences,
+    quorum::{Absences, LastingNote},
     repair::RepairMessage,
     roll_call::CallStage,
     spool::{SpoolAsk, SpoolPage},
@@ -271,6 +273,8 @@ pub(super) struct Answer {
     pub carried: Vec<Batch>,
     /// Each of them is on a disk of neither the sender nor the asker too.
     pub has_third_copies: bool,
+    /// For an edge that is catching up, which may have lost its own.
+    pub lasting_notes: BTreeSet<LastingNote>,
     /// Where the next page begins, if there is one.
     pub next_carried: Option<BatchId>,
     pub summaries: Vec<(LedgerId, Summary)>,

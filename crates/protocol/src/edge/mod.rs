@@ -51,7 +51,7 @@ use driftwood_flow::{
 use driftwood_lattice::{Lane, Lattice};
 use early::Early;
 use edits::Edits;
-pub use edits::stored_edits;
+pub use edits::{SnapshotEdits, stored_edits};
 use handover::Recipients;
 use identity::Identity;
 use incarnation_history::IncarnationHistory;

@@ -15,6 +15,7 @@
 //!
 //! An edge that goes away returns to other mates, which have no note of its. So its former mates keep
 //! [the part that still holds](LastingNote), and its successor learns that while it hears everyone.
+//! Every edge keeps such a note for a new seat, and an edge that catches up takes those of the others.
 //!
 //! Cost: a message to each mate, and a commit there, when an edge falls silent or returns. One
 //! question on each link after a lost disk or a new layout.
@@ -190,22 +191,44 @@ impl Quorum {
                 self.lasting.entry(edge).or_default().extend(&note.left_out);
             }
         }
+        // A new seat has relied on nobody yet.
+        for seat in (before.edge_count()..next.edge_count()).map(EdgeId) {
+            self.lasting.insert(seat, next.edges().filter(|&it| next.is_away(it)).collect());
+        }
         // Any edge may have been back in a layout that this one has missed.
         let is_successor = before.version().checked_add(1) == Some(next.version());
         self.lasting.retain(|&edge, left_out| {
             left_out.retain(|&it| is_successor && next.is_away(it));
             !left_out.is_empty() && !next.is_retired(edge)
         });
+        self.save_lasting(disk);
+    }
+
+    /// Takes the notes of an edge with the same layout, all of whose edits this one has just merged.
+    pub fn adopt_notes(&mut self, notes: &BTreeSet<LastingNote>, disk: &mut dyn Storage) {
+        for LastingNote { edge, left_out } in notes {
+            self.lasting.entry(*edge).or_default().extend(left_out);
+        }
+        if !notes.is_empty() {
+            self.save_lasting(disk);
+        }
+    }
+
+    fn save_lasting(&self, disk: &mut dyn Storage) {
         match self.lasting.is_empty() {
             true => disk.delete(&lasting_key()),
             false => disk.put(&lasting_key(), &stored::encode(&self.lasting)),
         }
     }
 
-    /// The notes of the edges that are away. Every other edge tells its present mates itself.
+    /// The notes of the edges that are away or joining. Every other edge tells its present mates itself.
     pub fn lasting_notes(&self, neighbours: &Neighbours) -> BTreeSet<LastingNote> {
         let note = |&edge| Some(LastingNote { edge, left_out: self.lasting.get(&edge)?.clone() });
-        neighbours.away.iter().filter_map(note).collect()
+        neighbours.away.iter().chain(&neighbours.joining).filter_map(note).collect()
+    }
+
+    pub fn all_lasting_notes(&self) -> impl Iterator<Item = LastingNote> {
+        self.lasting.iter().map(|(&edge, it)| LastingNote { edge, left_out: it.clone() })
     }
 
     /// What `mate` has last said, for the edge that now has its seat.

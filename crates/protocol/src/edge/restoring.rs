@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use driftwood_lattice::Lattice;
 
 use super::{
-    edits::MergedTables,
+    edits::{MergedTables, batches_of_edits},
     ledger::{count_stored, store_if_new, stored_batches},
     tree::{Cells, Entries, Node, Shape, Tree},
     tuning::Tuning,
@@ -29,6 +29,11 @@ const LEDGER_SPACES: [Space; 5] =
 /// It has a record on each disk that a restore has made.
 pub(super) fn restored_key() -> Vec<u8> {
     Space::Edge.key(&[b"restored"])
+}
+
+/// It has a record on a disk that began empty under a file which names a restore, until its edge has caught up.
+pub(super) fn unconfirmed_restore_key() -> Vec<u8> {
+    Space::Edge.key(&[b"unconfirmed restore"])
 }
 
 /// The merge of what the snapshots of a backup hold, apart from what their ledgers have folded.
@@ -53,6 +58,12 @@ impl Salvage {
         let charter = Charter::load(snapshot)?.ok_or(OpenError::Damaged("charter"))?;
         self.tables.add(&charter.versions.vocabulary(), snapshot, scratch)?;
         self.batches.extend(stored_batches(snapshot)?.into_iter().map(|it| (it.id, it)));
+        // An edit may be later than the snapshot of the ledger that has counted its write's adds.
+        for batch in batches_of_edits(snapshot)? {
+            if !charter.seals.contains(batch.id.ledger) {
+                self.batches.entry(batch.id).or_insert(batch);
+            }
+        }
         self.charter.merge(&charter);
         Ok(())
     }

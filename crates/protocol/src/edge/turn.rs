@@ -90,6 +90,9 @@ impl Edge {
             self.mind_repairs(now, *disk);
             self.measure_spool(now, *disk);
         }
+        if !self.identity.catching_up {
+            self.state.amendments.confirm_restore(*disk);
+        }
         self.regain_vote(now, *disk);
         if self.charter().layout.is_alone(self.identity.seat) && !self.identity.catching_up {
             self.confirm_version(*disk);

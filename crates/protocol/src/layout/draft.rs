@@ -21,6 +21,30 @@ impl Layout {
         self.edges().filter(|&edge| !self.is_away(edge))
     }
 
+    /// Those of them that have been admitted. The others may never have run.
+    pub(crate) fn admitted(&self) -> impl Iterator<Item = EdgeId> {
+        self.present().filter(|&edge| self.stage(edge) != Some(Stage::Joining))
+    }
+
+    /// With edges that are `ready` in the place of others, in each ledger that is new since `before`.
+    ///
+    /// A new ledger waits for all its keepers, and no repair takes one off before it has begun.
+    pub(crate) fn begun_by(mut self, ready: &[EdgeId], before: &Self) -> Self {
+        let serving = ready.iter().copied().filter(|&it| self.stage(it) == Some(Stage::Serving));
+        let ready = &Vec::from_iter(serving);
+        for ledger in self.ledgers().skip(before.ledgers().len()) {
+            let (mut keepers, silent): (Vec<_>, Vec<_>) =
+                self.keepers(ledger).iter().partition(|it| ready.contains(it));
+            for edge in silent {
+                keepers.push(placement::best_of(&self, ready, &keepers).unwrap_or(edge));
+            }
+            self.arriving.retain(|&(it, _)| it != ledger);
+            self.arriving.extend(keepers.iter().map(|&edge| (ledger, edge)));
+            self.keepers[usize::from(ledger.0)] = keepers;
+        }
+        self
+    }
+
     /// Whether `edge` has been given `ledger` in a move that has not been settled.
     pub(crate) fn is_arriving(&self, ledger: LedgerId, edge: EdgeId) -> bool {
         self.arriving.contains(&(ledger, edge))

@@ -47,11 +47,13 @@ pub(super) struct Found {
     pub has_more: bool,
 }
 
-/// Hands over the encoding of each entry on `disk`, and says whether all of them had one.
-pub(super) fn scan(disk: &mut dyn Storage, visit: &mut dyn FnMut(&[u8])) -> bool {
+/// Hands over the origin and the encoding of each entry on `disk`, and says whether all of them had those.
+pub(super) fn scan(disk: &mut dyn Storage, visit: &mut dyn FnMut(Origin, &[u8])) -> bool {
     let mut is_sound = true;
     disk.scan(&Space::Edits.key(&[]), &mut |_, record| {
-        is_sound &= stored::decode_front::<Origin>(record).map(|(_, edit)| visit(edit)).is_ok();
+        is_sound &= stored::decode_front::<Origin>(record)
+            .map(|(origin, edit)| visit(origin, edit))
+            .is_ok();
     });
     is_sound
 }

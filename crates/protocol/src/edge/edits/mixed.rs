@@ -34,15 +34,19 @@ fn enclose(edit: &[u8], rests_on: &DotSet) -> Bytes {
     stored::encode(&(edit, rests_on))
 }
 
+/// The batch of the write that made `edit`, if that had adds.
+pub(super) fn remake_batch(edit: &[u8]) -> Result<Option<Batch>, WireError> {
+    Ok(split_adds(edit)?.0.map(|Adds { stamps, chain, body, rests_on }| Batch {
+        edits: enclose(edit, &rests_on),
+        ..Batch::new(stamps.into(), chain, body)
+    }))
+}
+
 impl Edits {
     /// The batch of the write that made `edit`, if that had adds. It must be stored in the same
     /// transaction as the edit. Fails if it adds to a tally of a SQL file that this edge lacks.
     pub fn batch_of(&self, edit: &[u8]) -> Result<Option<(Batch, Updates)>, WireError> {
-        let Some(Adds { stamps, chain, body, rests_on }) = split_adds(edit)?.0 else {
-            return Ok(None);
-        };
-        let batch =
-            Batch { edits: enclose(edit, &rests_on), ..Batch::new(stamps.into(), chain, body) };
+        let Some(batch) = remake_batch(edit)? else { return Ok(None) };
         let updates = batch.updates()?;
         match updates.cells().groups().iter().all(|it| self.vocabulary.get(it.tally).is_some()) {
             true => Ok(Some((batch, updates))),

@@ -9,15 +9,16 @@ use super::{
     deferred,
     encoding::{decode_catalog, decode_unchecked},
     log,
+    mixed::remake_batch,
     pages::{PAGE_BYTES, Section},
 };
-use crate::{OpenError, Storage, storage::Space, stored};
+use crate::{OpenError, Storage, batch::Batch, storage::Space, stored};
 
 /// Hands over the encoding of each page and edit. Together they are the latest tables.
 fn scan(disk: &mut dyn Storage, visit: &mut dyn FnMut(&[u8])) -> bool {
     Section::Checkpoint.scan(disk, visit);
     Section::Backlog.scan(disk, visit);
-    log::scan(disk, visit)
+    log::scan(disk, &mut |_, edit| visit(edit))
 }
 
 /// The dots of the edits on an edge's disk, shown or not.
@@ -27,6 +28,48 @@ pub fn stored_edits(disk: &mut dyn Storage) -> DotSet {
     scan(disk, &mut add);
     deferred::scan(disk, |record| add(&record.edit));
     dots
+}
+
+/// The batches of the writes whose edits are logged or deferred on `disk`. Most have long been counted.
+pub(in crate::edge) fn batches_of_edits(disk: &mut dyn Storage) -> Result<Vec<Batch>, OpenError> {
+    let mut batches = Vec::new();
+    log::scan(disk, &mut |_, edit| batches.extend(remake_batch(edit).transpose()));
+    deferred::scan(disk, |record| batches.extend(remake_batch(&record.edit).transpose()));
+    Result::from_iter(batches).map_err(|_| OpenError::Damaged("log of edits"))
+}
+
+/// Which edits the snapshots of a backup have. Only in a log does an edit still have its write's adds.
+#[derive(Default)]
+pub struct SnapshotEdits {
+    in_any: DotSet,
+    in_all: Option<DotSet>,
+    logged: DotSet,
+}
+
+impl SnapshotEdits {
+    /// Takes in one snapshot.
+    pub fn add(&mut self, snapshot: &mut dyn Storage) {
+        let own = stored_edits(snapshot);
+        self.in_any.merge(&own);
+        self.in_all = Some(match &self.in_all {
+            Some(in_all) => in_all.difference(&in_all.difference(&own)),
+            None => own,
+        });
+        let mut note = |edit: &[u8]| {
+            self.logged.merge(decode_unchecked(edit).unwrap_or_default().seen());
+        };
+        log::scan(snapshot, &mut |origin, edit| {
+            if origin != log::Origin::Difference {
+                note(edit);
+            }
+        });
+        deferred::scan(snapshot, |record| note(&record.edit));
+    }
+
+    /// Whether a restore can find the adds of every write that came between two of the snapshots.
+    pub fn have_whole_writes(&self) -> bool {
+        self.in_all.as_ref().is_none_or(|it| self.logged.covers(&self.in_any.difference(it)))
+    }
 }
 
 /// The merge of several snapshots' tables. It is kept as a checkpoint, on a scratch disk.

@@ -32,6 +32,8 @@ pub(in crate::edge) struct Neighbours {
     pub departed: Vec<EdgeId>,
     /// The edges that are away, perhaps this one too. They may be alive, with writes that no other has.
     pub away: Vec<EdgeId>,
+    /// The edges that have yet to be admitted, perhaps this one too.
+    pub joining: Vec<EdgeId>,
     pub siblings: Vec<Sibling>,
     /// Of its [quorum](crate::edge::quorum): its mates, each sibling's preferred edge, and in a
     /// small cluster the keepers in the seats after its own.
@@ -100,6 +102,7 @@ impl Neighbours {
             guests,
             handing_over: layout.handing_over().filter(|&edge| edge != me).collect(),
             departed,
+            joining: layout.joining().collect(),
             away: layout.edges().filter(|&edge| layout.is_away(edge)).collect(),
             siblings,
             members,

@@ -34,6 +34,8 @@ const PAUSE_MIN_MS: u64 = RETRY_MS;
 const CALM_MS: u64 = 60_000;
 /// How long two new keepers wait for a third that has never run, unless `replace-after` is less.
 const UNSTARTED_MS: u64 = 30_000;
+/// How long the command that has sealed the last ledger gets to make the next, unless `replace-after` is less.
+const SUCCESSION_MS: u64 = 10_000;
 /// Between calls to an edge that has left the layout, and may not know whom to ask.
 const CALL_MS: u64 = 5000;
 
@@ -167,6 +169,8 @@ impl Edge {
 
     fn coordinate(&mut self, layout: &Layout, now: Millis, disk: &mut dyn Storage) {
         let (calm_ms, is_pending) = (self.calm_ms(), self.charter().election.pending().is_some());
+        let has_open_ledger = self.charter().has_open_ledger();
+        let succession_ms = calm_ms.min(SUCCESSION_MS);
         let it = &mut self.repairs.coordination;
         it.pending_since = is_pending.then(|| it.pending_since.unwrap_or(now));
         match &it.round {
@@ -184,6 +188,7 @@ impl Edge {
                 let wants_tidying = may_tidy && *it.is_untidy.get_or_insert_with(is_untidy);
                 if std::mem::take(&mut it.is_alerted)
                     || wants_tidying
+                    || !has_open_ledger && it.began_at + succession_ms <= now
                     || it.must_finish_vote(calm_ms, now)
                 {
                     *self.counts.events.entry("repair_polls").or_default() += 1;
@@ -323,6 +328,9 @@ impl Edge {
         let calm_ms = self.calm_ms();
         let it = &mut self.repairs.coordination;
         let mut plan = plan::plan(&charter.layout, heard, it.began_at + calm_ms <= now);
+        if plan.next.is_none() && !charter.has_open_ledger() {
+            plan.next = plan::succeed(&charter.layout, heard);
+        }
         if plan.next.is_none() && it.must_finish_vote(calm_ms, now) {
             plan.next = charter.election.pending().cloned();
         }

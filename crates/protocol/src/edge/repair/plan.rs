@@ -9,7 +9,7 @@
 //!   nothing folds here, since that takes every keeper.
 //!
 //! Invariant: no one edge's word takes another off a ledger. It takes two that have each timed the
-//! silence, a majority of all edges that do not hear it, and no answer from the edge itself.
+//! silence, a majority of the admitted edges that do not hear it, and no answer from the edge itself.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -85,9 +85,9 @@ struct Planner<'a> {
 
 /// Plans the next layout. One that `is_calm` has stood for a while, and may be rebalanced.
 pub(super) fn plan(layout: &Layout, heard: &BTreeMap<EdgeId, Health>, is_calm: bool) -> Plan {
-    let present = layout.present().count();
+    let present = layout.admitted().count();
     let (answering, needed) =
-        (layout.present().filter(|it| heard.contains_key(it)).count(), present / 2 + 1);
+        (layout.admitted().filter(|it| heard.contains_key(it)).count(), present / 2 + 1);
     let mut draft = layout.draft();
     let ready = Vec::from_iter(heard.iter().filter(|it| it.1.is_caught_up).map(|it| *it.0));
     ready.iter().filter(|&&it| layout.is_away(it)).for_each(|&it| draft.readmit(it));
@@ -124,6 +124,12 @@ fn admit(layout: &Layout, heard: &BTreeMap<EdgeId, Health>) -> Option<Layout> {
     let joining = Vec::from_iter(layout.joining());
     let are_ready = layout.present().all(|it| heard.get(&it).is_some_and(|it| it.is_caught_up));
     (!joining.is_empty() && are_ready && layout.is_settled()).then(|| layout.admitting(&joining))
+}
+
+/// Ends a seal that was interrupted, and has left no ledger to count in.
+pub(super) fn succeed(layout: &Layout, heard: &BTreeMap<EdgeId, Health>) -> Option<Layout> {
+    let next = layout.succeeding(layout.ledgers().last()?).ok()?;
+    Some(next.begun_by(&Vec::from_iter(heard.keys().copied()), layout))
 }
 
 impl Planner<'_> {
@@ -212,7 +218,7 @@ impl Planner<'_> {
         let misses_it =
             |it: &EdgeId| self.heard.get(it).is_some_and(|it| !it.alive.contains(&edge));
         !self.heard.contains_key(&edge)
-            && self.layout.present().filter(misses_it).count() >= self.majority
+            && self.layout.admitted().filter(misses_it).count() >= self.majority
     }
 
     fn count_keepers(&self, ledger: LedgerId, says: impl Fn(&Health) -> bool) -> usize {
@@ -327,6 +333,20 @@ mod tests {
         }
         assert_eq!(next.present().count(), 27);
         assert_eq!(next.present().map(|edge| next.ledgers_of(edge).count()).max(), Some(2));
+    }
+
+    #[test]
+    fn seats_that_have_never_run_count_against_no_repair() {
+        let layout = Layout::for_edges(6).enlisting(vec![String::new(); 6]).unwrap();
+        let heard = answers(&layout, &Vec::from_iter(5..12));
+        assert!(plan(&layout, &heard, false).next.unwrap().is_away(EdgeId(5)));
+    }
+
+    #[test]
+    fn a_new_ledger_goes_to_edges_that_answer() {
+        let layout = Layout::for_edges(4);
+        let next = succeed(&layout, &answers(&layout, &[3])).unwrap();
+        assert_eq!(next.keepers(LedgerId(2)), [1, 2, 0].map(EdgeId));
     }
 
     #[test]
