@@ -15,6 +15,7 @@ mod cluster;
 mod device;
 mod explain;
 mod exporter;
+mod key;
 mod operator;
 mod recovery;
 mod table;

@@ -96,6 +96,11 @@ impl Client {
         self.tokens.for_read(&self.endpoint).ok().flatten()
     }
 
+    /// Whether there is anything that its reads must not go back from.
+    pub fn has_read_tokens(&self) -> bool {
+        !self.tokens.is_empty()
+    }
+
     /// Lets reads go backward. A token that stands for many counts can be checked only with the
     /// edge that gave it, so this is the way on if that edge is gone.
     pub fn forget_read_tokens(&mut self) {
@@ -119,7 +124,12 @@ impl Client {
 
     /// A digest of all that the caller may read; with `stale`, even at an edge that is catching up.
     pub fn digests(&mut self, stale: bool) -> Result<Digests, Error> {
-        self.retrying(|client| client.endpoint.get(&format!("/v1/digests?stale={stale}")))
+        self.retrying(|client| {
+            if !stale && client.has_read_tokens() {
+                client.tokens.reached_by(&client.endpoint)?;
+            }
+            client.endpoint.get(&format!("/v1/digests?stale={stale}"))
+        })
     }
 
     /// How an edge is doing. Needs the role `operator`.
@@ -253,6 +263,8 @@ impl Client {
         // An edge with a wrong clock or old keys refuses a token that the others take, and one
         // address's proxy a size.
         let (mut refusers, mut refusal) = (BTreeSet::new(), None);
+        // What any edge has said tells the caller more than another's silence.
+        let mut answer = None;
         loop {
             let error = match attempt(self) {
                 Err(
@@ -265,7 +277,11 @@ impl Client {
                     refusal = Some(error);
                     None
                 }
-                Err(error) if error.is_passing() => Some(error),
+                Err(error @ Error::Unreachable { .. }) => Some(error),
+                Err(error) if error.is_passing() => {
+                    answer = Some(error);
+                    None
+                }
                 outcome => return outcome,
             };
             self.move_on()?;
@@ -273,7 +289,7 @@ impl Client {
             if failures % round == 0 {
                 let is_believed = refusers.len() >= round.min(REFUSALS_BELIEVED);
                 if is_believed || started.elapsed() >= self.patience {
-                    return Err(refusal.or(error).expect("the attempt has failed"));
+                    return Err(refusal.or(answer).or(error).expect("the attempt has failed"));
                 }
                 pause();
             }

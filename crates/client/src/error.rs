@@ -8,7 +8,7 @@ pub enum Error {
     /// The profile cannot be used.
     #[error("{0}")]
     Profile(String),
-    /// The last edge to be tried gave no answer that made sense.
+    /// No edge that was tried gave an answer that made sense.
     #[error("no answer from {edge} ({cause}); check that the cluster is running")]
     Unreachable {
         /// Its URL.

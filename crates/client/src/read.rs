@@ -65,7 +65,8 @@ impl Client {
         })
     }
 
-    /// The key's row once it meets `until`, or `None` if it does not within `timeout`.
+    /// The key's row once it meets `until`, or `None` if it does not within `timeout`. It is no
+    /// older than anything that this client has read or written.
     pub fn wait_until(
         &mut self,
         variable: &str,
@@ -82,8 +83,20 @@ impl Client {
             request.timeout_ms = Some((wait.as_millis() as u32).max(1));
             match self.retrying(|client| client.endpoint.post::<Page>("/v1/threshold", &request)) {
                 Ok(page) => {
+                    let is_first = !self.has_read_tokens();
                     self.tokens.add(&self.endpoint, page.token.clone());
-                    return Ok(Some(page));
+                    if is_first {
+                        return Ok(Some(page));
+                    }
+                    // A wait brings no token. The condition holds of any later row too.
+                    let ThresholdRequest { variable: relation, key, .. } = request;
+                    let later = self.read(&ReadRequest { relation, key, ..Default::default() })?;
+                    // A counter that was never written has a row only in a wait's page.
+                    return Ok(Some(if later.rows.is_empty() {
+                        Page { rows: page.rows, ..later }
+                    } else {
+                        later
+                    }));
                 }
                 Err(Error::Refused { code: ErrorCode::NotReached, .. })
                     if started.elapsed() < timeout => {}

@@ -31,6 +31,10 @@ impl Tokens {
         Self { latest: Some(token), ..Self::default() }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.latest.is_none() && self.set_aside.is_empty() && self.streamed.is_none()
+    }
+
     /// The token that a read must bring, once `edge` has joined all the others to it.
     pub fn for_read(&mut self, edge: &Endpoint) -> Result<Option<String>, Error> {
         if self.has_overflowed {

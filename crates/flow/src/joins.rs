@@ -183,6 +183,7 @@ impl JoinCheck {
             trials.clear();
         }
         let mut tallies = Tallies::new(&app);
+        tallies.set_calendar(levels.calendar());
         for id in BTreeSet::from_iter(trials.iter().flat_map(|it| app.variables_of(it.view))) {
             for (key, level) in levels.get(id).into_iter().flat_map(|it| it.levels_from(&[])) {
                 tallies.raise(id, key, level);

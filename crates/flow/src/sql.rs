@@ -32,6 +32,7 @@ use self::{
     dump::AddedKey,
     error::Fault,
     grant::Grant,
+    misread::Misreadings,
     policy::Policy,
     statement::{Statement, name_of},
     variable::Variable,
@@ -63,7 +64,7 @@ impl App {
         // A byte order mark becomes as many spaces, so that an error's span fits the caller's text.
         let blanked = source.strip_prefix('\u{feff}').map(|rest| format!("   {rest}"));
         let source = blanked.as_deref().unwrap_or(source);
-        stacker::grow(STACK_BYTES, || compile(source)).map_err(|fault| {
+        stacker::grow(STACK_BYTES, || compile(source, &Misreadings::default())).map_err(|fault| {
             // A comment that hides the rest of the file is the cause of whatever then seems missing.
             let tokens =
                 FILE.check(source.len()).ok().and_then(|()| statement::tokenize(source).ok());
@@ -80,13 +81,14 @@ enum Declaration {
     View(View),
 }
 
-fn compile(source: &str) -> Outcome<App> {
+fn compile(source: &str, misreadings: &Misreadings) -> Outcome<App> {
     FILE.check(source.len())?;
     let (mut declarations, mut grants, mut keys) = (Vec::new(), Vec::new(), Vec::new());
     let mut exporters = Vec::new();
     let mut policies = Vec::new();
     for tokens in statement::split(source)? {
         let mut statement = Statement::new(tokens)?;
+        statement.misreadings = misreadings.clone();
         if dump::declares_nothing(&mut statement) {
             continue;
         }

@@ -14,6 +14,8 @@ use crate::{
     App, Column, Concurrent, Definition, Grant, Relation, SqlError, Type, Value, sql::locate,
 };
 
+const READERS: &str = "programs built with the old file read it so: keep it, or add another view";
+
 /// A view as programs read it. It is kept when they no longer may, since they may again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewSignature {
@@ -165,7 +167,7 @@ fn check_relation<'a>(old: &App, was: &'a Relation, new: &'a App) -> Result<(), 
         return Err(Unsafe::new(now, "cannot become another kind of thing", ANOTHER));
     }
     if was.is_view() {
-        return check_view(was, now);
+        return check_view(was, now).and_then(|()| check_key_order(was, now));
     }
     if was.export != now.export {
         // Folded updates are only totals, so no spool could supply the counts from before the change.
@@ -226,8 +228,6 @@ fn check_drop<'a>(old: &App, was: &'a Relation) -> Result<(), Unsafe<'a>> {
 
 /// A device shows the new rows in the columns that its program was built with.
 fn check_view<'a>(was: &'a Relation, now: &'a Relation) -> Result<(), Unsafe<'a>> {
-    const READERS: &str =
-        "programs built with the old file read it so: keep it, or add another view";
     for column in &was.columns {
         let problem = match now.column(&column.name).map(|place| &now.columns[place]) {
             None => "is missing from the new view".into(),
@@ -246,6 +246,15 @@ fn check_view<'a>(was: &'a Relation, now: &'a Relation) -> Result<(), Unsafe<'a>
         return Err(Unsafe::new(now, &problem, READERS));
     }
     Ok(())
+}
+
+/// A server gives a key's values by position.
+fn check_key_order<'a>(was: &Relation, now: &'a Relation) -> Result<(), Unsafe<'a>> {
+    let key = Vec::from_iter(was.columns[..was.key_len].iter().map(|it| it.name.as_str()));
+    if key.iter().zip(&now.columns[..now.key_len]).all(|(was, now)| *was == now.name) {
+        return Ok(());
+    }
+    Err(Unsafe::new(now, &format!("no longer starts with the key ({})", key.join(", ")), READERS))
 }
 
 /// A device's updates are one sequence, so one that no edge would take would hold up all after it.

@@ -124,9 +124,15 @@ impl Record {
 
 /// Appends `text` as a field that is not null: in quotes, if it could be read as anything else.
 pub fn write_field(output: &mut Vec<u8>, text: &str, separator: u8) {
-    let is_special = |byte| byte == separator || matches!(byte, b'"' | b'\r' | b'\n');
+    // Between tabs, a backslash could be one of PostgreSQL's escapes.
+    let is_special = |byte| {
+        byte == separator || matches!((byte, separator), (b'"' | b'\r' | b'\n', _) | (b'\\', b'\t'))
+    };
     // PostgreSQL takes an unquoted `\.` for the end of the data.
-    if matches!(text, "" | r"\N" | r"\.") || text.bytes().any(is_special) {
+    if matches!(text, "" | r"\N" | r"\.")
+        || text.starts_with('\u{feff}')
+        || text.bytes().any(is_special)
+    {
         output.push(b'"');
         output.extend(text.replace('"', "\"\"").as_bytes());
         output.push(b'"');

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use driftwood_client::{
     Client, Error, Profile,
-    api::{AmendQuery, ErrorCode},
+    api::{AmendQuery, EdgeStatus, ErrorCode},
 };
 use driftwood_edge::cluster::{ClusterFolder, Credentials, Rotation, is_endorsed};
 use driftwood_lattice::Lattice;
@@ -346,6 +346,18 @@ impl Change {
             }
         }
         Ok(answers)
+    }
+
+    /// The statuses of those of `edges` that answer. One lost connection is no silence, so if none
+    /// does, they are asked again.
+    pub fn statuses(&self, edges: &[EdgeId]) -> Result<Vec<(EdgeId, EdgeStatus)>> {
+        const SILENCE: Duration = Duration::from_secs(2);
+        let answers = self.ask(edges.iter().copied(), Client::status)?;
+        if !answers.is_empty() {
+            return Ok(answers);
+        }
+        thread::sleep(SILENCE);
+        self.ask(edges.iter().copied(), Client::status)
     }
 
     /// Says what it is waiting for, and pauses.

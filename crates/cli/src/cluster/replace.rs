@@ -115,7 +115,7 @@ fn successor(change: &Change, options: &Options) -> Result<MemberRecord> {
 
 /// Silence says something of an edge only if another answers.
 fn check_is_lost(change: &Change, edge: EdgeId) -> Result<()> {
-    let answers = change.ask(change.charter.layout.edges(), Client::status)?;
+    let answers = change.statuses(&Vec::from_iter(change.charter.layout.edges()))?;
     ensure!(
         answers.iter().all(|(other, status)| *other != edge || status.disk_error.is_none()),
         "edge {edge} still answers, though its disk takes no writes. If that cannot be mended, stop \

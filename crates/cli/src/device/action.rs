@@ -6,7 +6,7 @@ use anyhow::{Result, anyhow};
 use clap::{Args, Subcommand};
 use driftwood::flow::Relation;
 use driftwood::{Device, Key, Row, TallyOp, Write};
-use driftwood_edge::api::{key_from_json, row_to_json, value_from_text, value_to_json};
+use driftwood_edge::api::{key_from_json, row_to_json, value_to_json};
 use indicatif::HumanDuration;
 use serde_json::json;
 
@@ -223,9 +223,8 @@ pub fn json_rows(relation: &Relation, rows: &[Row]) -> serde_json::Value {
     rows.iter().map(|row| row_to_json(relation, row)).collect()
 }
 
-/// The last column takes any commas that are left over.
 fn parse_key(relation: &Relation, text: Option<&str>) -> Result<Key> {
-    let parts = text.into_iter().flat_map(|text| text.splitn(relation.key_len.max(1), ','));
-    let values = relation.columns.iter().zip(parts).map(|(it, part)| value_from_text(it.ty, part));
-    key_from_json(relation, &values.collect::<Vec<_>>()).map_err(|why| anyhow!(why))
+    let columns = relation.columns.iter().take(relation.key_len.max(1));
+    let values = crate::key::parse(&Vec::from_iter(columns.map(|it| it.ty)), text)?;
+    key_from_json(relation, &values).map_err(|why| anyhow!(why))
 }

@@ -49,7 +49,7 @@ pub fn run(
 ) -> Result<()> {
     let (mut client, as_json) = (connection.client()?, connection.access.json);
     let relation = schema::find(&mut client, &name)?;
-    let key = parse_key(&relation, key.as_deref());
+    let key = parse_key(&relation, key.as_deref())?;
     let limit = Some(if all { ALL_PAGE_ROWS } else { limit });
     let claims = reader.to_json()?;
     reader.warn_of_unread_claims(&relation);

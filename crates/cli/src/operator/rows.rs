@@ -6,15 +6,9 @@ use serde_json::Value as Json;
 
 use crate::table::{cell, table};
 
-/// A key, or its first columns, with commas between them. The last takes any commas left over.
-pub fn parse_key(relation: &RelationSchema, text: Option<&str>) -> JsonKey {
-    let parts = text.into_iter().flat_map(|text| text.splitn(relation.key_len.max(1), ','));
-    relation
-        .columns
-        .iter()
-        .zip(parts)
-        .map(|(column, part)| value_from_text(column.ty, part))
-        .collect()
+pub fn parse_key(relation: &RelationSchema, text: Option<&str>) -> Result<JsonKey> {
+    let columns = relation.columns.iter().take(relation.key_len.max(1));
+    crate::key::parse(&Vec::from_iter(columns.map(|it| it.ty)), text)
 }
 
 /// Columns from words such as `cap=100`. A column that may be null takes `NULL`.

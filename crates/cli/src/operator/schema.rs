@@ -50,7 +50,12 @@ pub(super) fn note_own_slice(RelationSchema { name, sliced_by, .. }: &RelationSc
 }
 
 pub(super) fn find(client: &mut Client, name: &str) -> Result<RelationSchema> {
-    let relations = client.schema()?.relations;
+    let mut relations = client.schema()?.relations;
+    if client.has_read_tokens() && relations.iter().all(|relation| relation.name != name) {
+        // The token may stand for a file that has it.
+        client.read_token()?;
+        relations = client.schema()?.relations;
+    }
     if let Some(relation) = relations.iter().find(|relation| relation.name == name) {
         return Ok(relation.clone());
     }

@@ -41,7 +41,7 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<()> {
     let mut client = options.connection.client()?;
     let relation = schema::find(&mut client, &options.name)?;
-    let key = parse_key(&relation, options.key.as_deref());
+    let key = parse_key(&relation, options.key.as_deref())?;
     let bound = options.at_least.map(Condition::AtLeast).or(options.at_most.map(Condition::AtMost));
     let (until, timeout) =
         (bound.unwrap_or(Condition::Present), options.timeout.unwrap_or(Duration::MAX));

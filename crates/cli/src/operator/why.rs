@@ -24,10 +24,16 @@ pub fn run(Options { view, key, reader, connection }: &Options) -> Result<()> {
     let mut client = connection.client()?;
     let relation = schema::find(&mut client, view)?;
     reader.warn_of_unread_claims(&relation);
-    let why = client.why_for(reader.to_json()?, view, parse_key(&relation, key.as_deref()))?;
+    let given = parse_key(&relation, key.as_deref())?;
+    let is_part = given.len() < relation.key_len;
+    let why = client.why_for(reader.to_json()?, view, given)?;
     let subject = key.as_ref().map_or("A row".into(), |key| format!("Row {key}"));
     let verb = if why.showing { "is" } else { "is not" };
-    let text = format!("{subject} {verb} in {view} at edge {}.{}", client.seat(), reasons(&why));
+    let mut text =
+        format!("{subject} {verb} in {view} at edge {}.{}", client.seat(), reasons(&why));
+    if why.cut_short && is_part {
+        text += " Give more of the key.";
+    }
     Answer::new(text, json!(why)).print(connection.access.json)
 }
 
@@ -37,7 +43,7 @@ fn reasons(why: &Why) -> String {
         text += &format!("\n\nLeft out: {} more.", counted(why.trails_left_out, "way"));
     }
     if why.cut_short {
-        text += "\n\nToo many rows bear on this to look at them all. Give more of the key.";
+        text += "\n\nToo many rows bear on this to look at them all.";
     }
     text
 }

@@ -174,7 +174,7 @@ impl Single {
     fn operation(self, client: &mut Client) -> Result<Operation> {
         let mut resolve = |Target { variable, key }| {
             let relation: RelationSchema = schema::find(client, &variable)?;
-            anyhow::Ok((variable, parse_key(&relation, key.as_deref()), relation))
+            anyhow::Ok((variable, parse_key(&relation, key.as_deref())?, relation))
         };
         Ok(match self {
             Self::Insert { variable, columns } => {

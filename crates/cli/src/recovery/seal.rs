@@ -49,7 +49,7 @@ pub fn run(&Options { ledger, anyway, ref change }: &Options) -> Result<()> {
 /// Only an edge that runs in the seat, with nothing on its disk, shows that the old disk is gone.
 fn check_is_lost(change: &Change, keeper: EdgeId, ledger: u16, anyway: bool) -> Result<()> {
     loop {
-        let Some((_, status)) = change.ask([keeper], |client| client.status())?.pop() else {
+        let Some((_, status)) = change.statuses(&[keeper])?.pop() else {
             bail!(
                 "edge {keeper} does not answer, and may still have ledger {ledger}; start it, or \
                  if it is gone, `driftwood cluster replace {keeper}`"

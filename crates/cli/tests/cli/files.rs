@@ -202,7 +202,7 @@ fn an_export_with_tabs_is_imported_without_options() {
     let _cluster = desk.up(1);
     import(&desk, "items a.csv", "id,unit_price\n1,1.234\n2,-12.345\n3,1.234e30\n4,0.125\n")
         .unwrap();
-    import(&desk, "labels a.csv", "label\n\"a,b\"\n\"a\tb\"\nlabel;label\nlabel\n").unwrap();
+    import(&desk, "labels a.csv", "label\n\"a,b\"\n\"a\tb\"\nlabel;label\n\"label\"\n").unwrap();
     for name in ["items", "labels"] {
         desk.run(&format!("export {name} a.tsv"));
         let outcome = desk.json(&format!("import {name} a.tsv --changed-only"));

@@ -103,7 +103,7 @@ struct SharedEvents {
     responses((status = OK, description = "The events", content((Object = "text/event-stream")))),
 )]
 pub(super) async fn changes(
-    State(service): Shared,
+    State(mut service): Shared,
     Extension(caller): Extension<Caller>,
     Extension(pass): Extension<Pass>,
     name: Result<Path<String>, PathRejection>,
@@ -111,14 +111,14 @@ pub(super) async fn changes(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Failure> {
     let name = body::name(name)?;
-    let relation = service.find_readable(&caller, &name)?;
-    let subject = Arc::new(Subject { relation, name, caller });
     let ChangesQuery { cursor, token } = body::query(query)?;
     let last_id = headers.get("last-event-id").and_then(|value| value.to_str().ok());
     let (cursor, shown) = last_id.or(cursor.as_deref()).and_then(split_event_id).unzip();
     let cursor = cursor.and_then(|text| text.parse().ok());
     service.reach(shown.map(str::to_owned)).await?;
     service.reach(token).await?;
+    let relation = service.find_readable(&caller, &name)?;
+    let subject = Arc::new(Subject { relation, name, caller });
     service.inbox.await_index(&service.app, relation).await;
 
     // The first look comes before the reply's headers, so that it can still fail as a request.

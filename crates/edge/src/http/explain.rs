@@ -24,15 +24,15 @@ const TRAILS_MAX: usize = 10;
     responses((status = OK, description = "The reasons", body = Why)),
 )]
 pub(super) async fn why(
-    State(service): Shared,
+    State(mut service): Shared,
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<Why>, Failure> {
     let (WhyRequest { view, key, token, claims }, _charge) =
         service.receive_json(body, SMALL_BYTES).await?;
+    service.reach(token).await?;
     let (view, key) = service.scope(&caller, &view, &key)?;
     let claims = claims_asked_for(&caller, claims)?;
-    service.reach(token).await?;
     let pinned = service.app.clone();
     service.inbox.await_index(&pinned, view).await;
     let why = service.inbox.read(move |committed| {

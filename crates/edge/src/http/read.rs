@@ -65,11 +65,13 @@ pub(super) struct Picked {
     responses((status = OK, description = "The rows", body = Page)),
 )]
 pub(super) async fn read(
-    State(service): Shared,
+    State(mut service): Shared,
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Response, Failure> {
-    service.read(&caller, service.receive_json(body, SMALL_BYTES).await?.0).await
+    let (request, _charge): (ReadRequest, _) = service.receive_json(body, SMALL_BYTES).await?;
+    let reached = service.reach(request.token.clone()).await?;
+    service.read(&caller, request, reached).await
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -102,13 +104,14 @@ struct ReadQuery {
     responses((status = OK, description = "The rows", body = Page)),
 )]
 pub(super) async fn read_by_url(
-    State(service): Shared,
+    State(mut service): Shared,
     Extension(caller): Extension<Caller>,
     name: Result<Path<String>, PathRejection>,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Failure> {
     let relation = body::name(name)?;
     let ReadQuery { key, search, after, limit, token, stale } = body::query(query)?;
+    let reached = service.reach(token.clone()).await?;
     let mut columns = service.app[service.find(&relation)?].columns.iter();
     let typed = |text: String| match columns.next() {
         Some(column) => value_from_text(column.ty, &text),
@@ -119,6 +122,7 @@ pub(super) async fn read_by_url(
         .read(
             &caller,
             ReadRequest { relation, key, search, after, limit, token, stale, claims: None },
+            reached,
         )
         .await
 }
@@ -131,7 +135,7 @@ pub(super) async fn read_by_url(
     responses((status = OK, description = "The token", body = ReadTokenReply)),
 )]
 pub(super) async fn read_token(
-    State(service): Shared,
+    State(mut service): Shared,
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<ReadTokenReply>, Failure> {
@@ -140,10 +144,10 @@ pub(super) async fn read_token(
     if reads.len() > SCOPES_MAX {
         return Err(Failure::invalid(format!("`reads` may have {SCOPES_MAX} entries")));
     }
-    let scopes = reads.iter().map(|read| service.scope(&caller, &read.relation, &read.key));
-    let scopes = scopes.collect::<Result<Vec<_>, _>>()?;
     let mut token = service.reach(token).await?.unwrap_or_default();
     let also = service.reach(also).await?;
+    let scopes = reads.iter().map(|read| service.scope(&caller, &read.relation, &read.key));
+    let scopes = scopes.collect::<Result<Vec<_>, _>>()?;
     let app = service.app.clone();
     let token = service.inbox.read(move |committed| {
         committed.check_stale(false)?;
@@ -160,8 +164,12 @@ pub(super) async fn read_token(
 }
 
 impl Pinned {
-    /// Waits until this edge holds all that the client's token stands for.
-    pub(super) async fn reach(&self, token: Option<String>) -> Result<Option<ReadToken>, Failure> {
+    /// Waits until this edge holds all that the client's token stands for, and takes the application
+    /// as it then is. So call this before any name is looked up.
+    pub(super) async fn reach(
+        &mut self,
+        token: Option<String>,
+    ) -> Result<Option<ReadToken>, Failure> {
         let Some(text) = token else { return Ok(None) };
         let token = self.keyring.keys().cipher.open_read_token(&text)?;
         let reach = || self.inbox.request(Request::Reach(token.clone()));
@@ -171,6 +179,7 @@ impl Pinned {
             outcome => outcome?,
         };
         self.check_token()?;
+        *self = self.refreshed();
         Ok(Some(token))
     }
 
@@ -184,9 +193,12 @@ impl Pinned {
         Ok((relation, key_from_json(&self.app[relation], key).map_err(Failure::invalid)?))
     }
 
-    async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<Response, Failure> {
-        // First, because the token may bring a version that has the relation.
-        let reached = self.reach(request.token.clone()).await?;
+    async fn read(
+        &self,
+        caller: &Caller,
+        request: ReadRequest,
+        reached: Option<ReadToken>,
+    ) -> Result<Response, Failure> {
         let (request, reached) = (&request, &reached);
         let attempt = |service: Self| async move {
             service.read_once(caller, request.clone(), reached.clone()).await

@@ -29,7 +29,7 @@ pub(super) struct Search(Vec<Term>);
 enum Term {
     /// Such as `cap >= 100`.
     Test(Expr),
-    /// Part of some column, in lower case.
+    /// Part of some column, with its case folded.
     Part(String),
 }
 
@@ -58,10 +58,8 @@ impl Search {
             Term::Test(test) => test.holds(row),
             Term::Part(part) => row.iter().any(|value| match value {
                 Value::Null | Value::Bytes(_) => false,
-                Value::Text(text) => text.to_lowercase().contains(part),
-                other => {
-                    value_to_json(other).to_string().trim_matches('"').to_lowercase().contains(part)
-                }
+                Value::Text(text) => folded(text).contains(part),
+                other => folded(value_to_json(other).to_string().trim_matches('"')).contains(part),
             }),
         })
     }
@@ -106,7 +104,7 @@ impl Input<'_> {
                 ));
             }
         }
-        Ok(Term::Part(word.text.to_lowercase()))
+        Ok(Term::Part(folded(&word.text)))
     }
 
     fn is_empty(&self) -> bool {
@@ -162,9 +160,14 @@ impl Input<'_> {
     }
 }
 
+/// In lower case. A sigma has another form at the end of a word, which a part's end need not be.
+fn folded(text: &str) -> String {
+    text.to_lowercase().replace('ς', "σ")
+}
+
 fn test(column: &Column, position: usize, op: BinaryOp, word: &Word) -> Result<Expr, String> {
     let Word { text, is_quoted } = word;
-    if !is_quoted && column.nullable && text.eq_ignore_ascii_case("null") {
+    if !is_quoted && text.eq_ignore_ascii_case("null") {
         return null_test(position, op);
     }
     let spelled = match column.ty {

@@ -46,7 +46,7 @@ pub(super) async fn write(
     responses((status = OK, description = "The stamp", body = PrepareReply)),
 )]
 pub(super) async fn prepare(
-    State(service): Shared,
+    State(mut service): Shared,
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<PrepareReply>, Failure> {
@@ -72,7 +72,7 @@ pub(super) async fn prepare(
     responses((status = OK, description = "Saved or safe", body = WriteReply)),
 )]
 pub(super) async fn commit(
-    State(service): Shared,
+    State(mut service): Shared,
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<WriteReply>, Failure> {

@@ -201,6 +201,10 @@ impl Tallies {
 }
 
 impl Tally {
+    pub fn key_len(&self) -> usize {
+        self.key_len
+    }
+
     /// How many rows it has.
     pub fn len(&self) -> u64 {
         self.present

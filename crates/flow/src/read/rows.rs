@@ -79,7 +79,7 @@ impl<'a> Rows<'a> {
         self.combine(|_, factor| factor.iter())
     }
 
-    /// Those that come after `row`, which need not be one of them any more: the next page.
+    /// The next page: those that come after `row`'s key. The row may have changed or gone since.
     pub fn after(&self, row: &[Value]) -> impl Iterator<Item = Row> + use<'a> {
         self.after_with_prefix(row, &[])
     }
@@ -90,16 +90,25 @@ impl<'a> Rows<'a> {
         row: &[Value],
         key: &[Value],
     ) -> impl Iterator<Item = Row> + use<'a> {
-        let (rows, parts, keys) = (self.clone(), self.parts(row), self.parts(key));
+        let (rows, mut parts, keys) = (self.clone(), self.parts(row), self.parts(key));
+        // Only a factor's key marks the place, since the rest of its row may have changed.
+        for ((part, factor), key) in parts.iter_mut().zip(&self.factors).zip(&keys) {
+            *part = Row::new(part.iter().take(factor.key_len().max(key.len())).cloned());
+        }
         // First those that differ from `row` only in the last factor, then in the last two, ...
         (0..parts.len()).rev().flat_map(move |turning| {
             let (parts, keys) = (parts.clone(), keys.clone());
             rows.combine(move |place, factor| {
                 let (part, key) = (parts[place].clone(), keys[place].clone());
+                let is_whole_key = part.len() >= factor.key_len();
                 match place.cmp(&turning) {
-                    Ordering::Less => Box::new(factor.contains(&part).then_some(part).into_iter()),
+                    Ordering::Less if is_whole_key => factor.with_prefix(part),
+                    Ordering::Less => Box::new(std::iter::empty()),
                     Ordering::Equal => {
-                        Box::new(factor.after(part).take_while(move |row| row.starts_with(&key)))
+                        let rest = factor.after(part.clone());
+                        let rest =
+                            rest.skip_while(move |row| is_whole_key && row.starts_with(&part));
+                        Box::new(rest.take_while(move |row| row.starts_with(&key)))
                     }
                     Ordering::Greater => factor.with_prefix(key),
                 }

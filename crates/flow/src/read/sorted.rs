@@ -22,7 +22,8 @@ pub(crate) enum Sorted<'a> {
         census: Option<&'a Census>,
     },
     Tally(&'a Tally),
-    Output(&'a Output),
+    /// With the length of its key.
+    Output(&'a Output, usize),
     /// No rows, in place of those of a view that cannot be worked out.
     Withheld,
 }
@@ -32,7 +33,19 @@ impl<'a> Sorted<'a> {
         match self {
             Self::Table { census, .. } => census.map_or(0, Census::len),
             Self::Tally(tally) => tally.len(),
-            Self::Output(output) => output.census().len(),
+            Self::Output(output, _) => output.census().len(),
+            Self::Withheld => 0,
+        }
+    }
+
+    /// How many leading columns identify a row.
+    pub(super) fn key_len(self) -> usize {
+        match self {
+            Self::Table { relation, .. } => {
+                relation.unique_key_len().unwrap_or(relation.columns.len())
+            }
+            Self::Tally(tally) => tally.key_len(),
+            Self::Output(_, key_len) => key_len,
             Self::Withheld => 0,
         }
     }
@@ -42,7 +55,7 @@ impl<'a> Sorted<'a> {
         match self {
             Self::Table { census, .. } => census.map_or(0, |census| census.hash(|| self.iter())),
             Self::Tally(tally) => tally.hash(),
-            Self::Output(output) => output.census().hash(|| self.iter()),
+            Self::Output(output, _) => output.census().hash(|| self.iter()),
             Self::Withheld => 0,
         }
     }
@@ -72,7 +85,7 @@ impl<'a> Sorted<'a> {
                 Box::new(visible::rows_from(table, relation, start))
             }
             Self::Tally(tally) => Box::new(tally.rows_from(start)),
-            Self::Output(output) => Box::new(output.rows_from(start)),
+            Self::Output(output, _) => Box::new(output.rows_from(start)),
             Self::Withheld => Box::new(std::iter::empty()),
         }
     }

@@ -124,8 +124,8 @@ impl Expressions<'_> {
                     let help = "write, for instance, string_to_array(games, ',')";
                     return Err(Fault::new("string_to_array takes a text and a separator", help));
                 };
-                let arguments = [sought, text, separator].map(|it| self.bind(it));
-                Ok(Expr::Call(Function::InSplit, arguments.into_iter().collect::<Outcome<_>>()?))
+                let arguments = self.arguments_of(Function::InSplit, &[sought, text, separator])?;
+                Ok(Expr::Call(Function::InSplit, arguments))
             }
             _ => Err(Fault::unsupported("this kind of ANY", ANY_HELP)),
         }

@@ -76,7 +76,10 @@ impl Expressions<'_> {
         time.domain(&self.row)?.require("an INTERVAL", &[Type::Timestamp, Type::Date])?;
         let [months, micros] =
             [interval.months, interval.micros].map(|part| integer(part.saturating_mul(sign)));
-        self.builtin(Builtin::AddInterval, vec![time, months, micros])
+        let is_date = self.type_of(&time) == Some(Type::Date);
+        let shifted = self.builtin(Builtin::AddInterval, vec![time, months, micros])?;
+        self.shifted_dates.extend(is_date.then(|| shifted.clone()));
+        Ok(shifted)
     }
 
     /// `left op right`, for operands that have been widened. With dates, `+` and `-` count days.

@@ -59,15 +59,21 @@ impl Expressions<'_> {
     pub(super) fn cast(&mut self, operand: &ast::Expr, to: &DataType) -> Outcome<Expr> {
         let (DataType::Numeric(limits) | DataType::Decimal(limits)) = to else {
             let to = type_named(&to.to_string())?;
-            return cast(self.bind(operand)?, to);
+            return self.cast_to(operand, to);
         };
-        let number = cast(self.exactly(|this| this.bind(operand))?, Type::Numeric)?;
+        let number = self.exactly(|this| this.cast_to(operand, Type::Numeric))?;
         let precision = match *limits {
             ExactNumberInfo::None => return Ok(number),
             ExactNumberInfo::Precision(digits) => precision(digits, 0)?,
             ExactNumberInfo::PrecisionAndScale(digits, scale) => precision(digits, scale)?,
         };
         self.builtin(Builtin::Fit(precision), vec![number])
+    }
+
+    fn cast_to(&mut self, operand: &ast::Expr, to: Type) -> Outcome<Expr> {
+        let bound = self.bind(operand)?;
+        self.misread(operand, self.misread_cast(&bound, to));
+        cast(bound, to)
     }
 
     /// A call, with each argument widened to the type that the function takes.

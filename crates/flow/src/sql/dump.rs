@@ -45,7 +45,7 @@ pub(super) fn without_psql_lines(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWit
     tokens
 }
 
-/// Whether it is a setting, a comment or an owner. Such a statement is read no further.
+/// Whether it is a setting, a comment or an owner. Whatever more it has is a misreading.
 pub(super) fn declares_nothing(statement: &mut Statement) -> bool {
     let gives_owner = match &statement.tokens[..] {
         [first, .., owner, to, _] => [(first, "ALTER"), (owner, "OWNER"), (to, "TO")]
@@ -58,11 +58,63 @@ pub(super) fn declares_nothing(statement: &mut Statement) -> bool {
         .tokens
         .iter()
         .any(|it| is_word(&it.token, "CREATE") || is_word(&it.token, "GRANT"));
-    is_alone
-        && (gives_owner
-            || statement.eat("COMMENT ON")
-            || statement.eat("SELECT pg_catalog . set_config ( 'search_path'")
-            || SETTINGS.iter().any(|setting| statement.eat(&format!("SET {setting}"))))
+    let read = if !is_alone {
+        return false;
+    } else if gives_owner {
+        read_owner(statement)
+    } else if statement.eat("COMMENT ON") {
+        read_object(statement).and_then(|()| statement.expect("IS")).map(|()| {
+            statement.eat("E");
+            statement.skip();
+        })
+    } else if statement.eat("SELECT pg_catalog . set_config ( 'search_path'") {
+        statement
+            .expect(",")
+            .and_then(|()| read_values(statement))
+            .and_then(|()| statement.expect(")"))
+    } else if SETTINGS.iter().any(|setting| statement.eat(&format!("SET {setting}"))) {
+        if statement.eat("=") || statement.eat("TO") { read_values(statement) } else { Ok(()) }
+    } else {
+        return false;
+    };
+    if let Err(fault) = read.and_then(|()| statement.expect_end()) {
+        let help = "a setting, a comment or an owner is ignored, so give it a statement of its own";
+        statement.misreadings.note(fault.with_help(help));
+    }
+    true
+}
+
+fn read_owner(statement: &mut Statement) -> Outcome<()> {
+    statement.expect("ALTER")?;
+    read_object(statement)?;
+    statement.expect("OWNER TO")?;
+    statement.name().map(drop)
+}
+
+/// Such as `COLUMN public.a.b`, `POLICY p ON a` or `FUNCTION f(bigint)`.
+fn read_object(statement: &mut Statement) -> Outcome<()> {
+    statement.choose(&[("MATERIALIZED", ()), ("FOREIGN", ())]);
+    statement.name()?;
+    statement.eat("IF EXISTS");
+    statement.eat("ONLY");
+    statement.parse(|parser| parser.parse_object_name(false))?;
+    if statement.eat("ON") {
+        statement.parse(|parser| parser.parse_object_name(false))?;
+    }
+    if statement.eat("(") {
+        while !statement.eat(")") && statement.next() != &Token::EOF {
+            statement.skip();
+        }
+    }
+    Ok(())
+}
+
+fn read_values(statement: &mut Statement) -> Outcome<()> {
+    let value = |statement: &mut Statement| {
+        statement.skip();
+        Ok(())
+    };
+    statement.list(value).map(drop)
 }
 
 /// `ALTER TABLE … ADD PRIMARY KEY`, as written.

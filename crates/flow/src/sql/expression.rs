@@ -10,6 +10,7 @@ use super::{
     Fault, Outcome, auth,
     builtin::INTERVAL_HELP,
     coercion::widen_to,
+    misread::Misreadings,
     query::Binder,
     scope::{Binding, Scope, resolve},
 };
@@ -32,17 +33,24 @@ pub(super) struct Expressions<'a> {
     pub is_exact: bool,
     /// Whether the operator that is being bound has turned a `NUMERIC` into a real.
     pub has_rounded: Cell<bool>,
+    /// Each date plus an interval that has been met.
+    pub shifted_dates: Vec<Expr>,
+    pub misreadings: &'a Misreadings,
     depth: usize,
 }
 
 /// The value of an expression that reads no column.
 pub(super) fn constant(expr: &ast::Expr) -> Outcome<Value> {
-    Ok(Expressions::over(None, Some("DEFAULT")).bind(expr)?.eval(&[]))
+    Ok(Expressions::over(None, Some("DEFAULT"), &Misreadings::default()).bind(expr)?.eval(&[]))
 }
 
 /// The value of a `DEFAULT`, widened to the column's type if it can be.
-pub(super) fn default_value(expr: &ast::Expr, ty: Type) -> Outcome<Value> {
-    let mut expressions = Expressions::over(None, Some("DEFAULT"));
+pub(super) fn default_value(
+    expr: &ast::Expr,
+    ty: Type,
+    misreadings: &Misreadings,
+) -> Outcome<Value> {
+    let mut expressions = Expressions::over(None, Some("DEFAULT"), misreadings);
     expressions.is_exact = ty == Type::Numeric;
     let mut value = Expr::Literal(expressions.bind(expr)?.eval(&[]));
     let mut domain = value.domain(&[])?;
@@ -51,15 +59,19 @@ pub(super) fn default_value(expr: &ast::Expr, ty: Type) -> Outcome<Value> {
 }
 
 impl<'a> Expressions<'a> {
-    pub fn new(scope: &'a Scope, clause: &'static str) -> Self {
-        Self::over(Some(scope), Some(clause))
+    pub fn new(scope: &'a Scope, clause: &'static str, misreadings: &'a Misreadings) -> Self {
+        Self::over(Some(scope), Some(clause), misreadings)
     }
 
-    pub fn with_aggregates(scope: &'a Scope) -> Self {
-        Self::over(Some(scope), None)
+    pub fn with_aggregates(scope: &'a Scope, misreadings: &'a Misreadings) -> Self {
+        Self::over(Some(scope), None, misreadings)
     }
 
-    fn over(scope: Option<&'a Scope>, without_aggregates: Option<&'static str>) -> Self {
+    fn over(
+        scope: Option<&'a Scope>,
+        without_aggregates: Option<&'static str>,
+        misreadings: &'a Misreadings,
+    ) -> Self {
         let row = scope.map_or(Vec::new(), |scope| scope.row.clone());
         Self {
             scope,
@@ -69,6 +81,8 @@ impl<'a> Expressions<'a> {
             is_exact: false,
             has_rounded: Cell::new(false),
             binder: None,
+            shifted_dates: Vec::new(),
+            misreadings,
             depth: 0,
         }
     }
@@ -106,8 +120,20 @@ impl<'a> Expressions<'a> {
         function: Function,
         arguments: impl IntoIterator<Item = &'e ast::Expr>,
     ) -> Outcome<Expr> {
-        let arguments = arguments.into_iter().map(|a| self.bind(a)).collect::<Outcome<_>>()?;
+        let arguments = self.arguments_of(function, &Vec::from_iter(arguments))?;
         self.checked(Expr::Call(function, self.widened(arguments)?))
+    }
+
+    pub fn arguments_of(
+        &mut self,
+        function: Function,
+        written: &[&ast::Expr],
+    ) -> Outcome<Vec<Expr>> {
+        let bound = written.iter().map(|it| self.bind(it)).collect::<Outcome<Vec<_>>>()?;
+        if let Some(last) = written.last() {
+            self.misread(last, self.misread_call(function, &bound));
+        }
+        Ok(bound)
     }
 
     fn translate(&mut self, expr: &ast::Expr) -> Outcome<Expr> {

@@ -11,6 +11,7 @@ use super::{
     Fault, Outcome,
     clauses::check_table,
     expression::Expressions,
+    misread::Misreadings,
     query::{Binder, Duplicates, Heading, Rows},
     scope::{Scope, resolve},
     statement::name_of,
@@ -108,11 +109,12 @@ impl Binder<'_> {
         scope.product(self.table(table)?)?;
         match on {
             JoinConstraint::On(condition) => {
-                let condition = Expressions::new(scope, "ON").condition(condition)?;
+                let condition =
+                    Expressions::new(scope, "ON", self.misreadings).condition(condition)?;
                 Ok(condition.conjuncts().into_iter().cloned().collect())
             }
             JoinConstraint::Using(names) => {
-                names.iter().map(|name| using(scope, left, name)).collect()
+                names.iter().map(|name| using(scope, left, name, self.misreadings)).collect()
             }
             JoinConstraint::None => {
                 let help = "add ON or USING, or write CROSS JOIN to pair every row with every row";
@@ -168,11 +170,16 @@ pub(super) fn plain_name(name: &ObjectName) -> Outcome<&Ident> {
 }
 
 /// The equality that `USING (name)` asks for, between the first `left` bindings and the rest.
-fn using(scope: &mut Scope, left: usize, name: &ObjectName) -> Outcome<Expr> {
+fn using(
+    scope: &mut Scope,
+    left: usize,
+    name: &ObjectName,
+    misreadings: &Misreadings,
+) -> Outcome<Expr> {
     let name = plain_name(name)?;
     let sides = [&scope.bindings[..left], &scope.bindings[left..]];
     let [a, b] = sides.map(|side| resolve(side, None, name).map(|binding| binding.value.clone()));
-    let equality = Expressions::new(scope, "USING").binary(BinaryOp::Eq, a?, b?);
+    let equality = Expressions::new(scope, "USING", misreadings).binary(BinaryOp::Eq, a?, b?);
     let is_copy = |name_there: &Option<String>| *name_there == Some(name_of(name));
     scope.bindings[left..]
         .iter_mut()

@@ -2,37 +2,51 @@
 //!
 //! Stored files keep those meanings, so the forms are refused only in [new files](super::new_file).
 
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
 use sqlparser::{
     ast,
     dialect::{Dialect, Precedence},
     parser::Parser,
-    tokenizer::{Token, TokenWithSpan, Whitespace},
+    tokenizer::{Span, Token, TokenWithSpan, Whitespace},
 };
 
 use super::{
-    Fault,
+    Fault, STACK_BYTES, compile,
     error::offset,
-    statement::{Syntax, is_word, tokenize},
-    variable::type_starting,
+    expression::Expressions,
+    statement::{Syntax, tokenize},
 };
 use crate::{Expr, Function, Type, Value};
 
+/// The forms that are met while a file is compiled. Its clones share one list.
+#[derive(Clone, Default)]
+pub(super) struct Misreadings(Rc<RefCell<BTreeMap<(Span, String), Fault>>>);
+
+impl Misreadings {
+    /// One that is bound twice is noted once.
+    pub fn note(&self, fault: Fault) {
+        self.0.borrow_mut().insert((fault.span, fault.message.clone()), fault);
+    }
+}
+
 /// Every such form in `source`.
-pub(super) fn find(source: &str) -> impl Iterator<Item = Fault> {
+pub(super) fn find(source: &str) -> Vec<Fault> {
     let mut tokens = tokenize(source).unwrap_or_default();
-    let comments = Vec::from_iter(tokens.iter().filter_map(endless_comment));
+    let mut faults = Vec::from_iter(tokens.iter().filter_map(endless_comment));
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
-    let claims = joined_names_of_claims(tokens.clone());
-    let others = (1..tokens.len()).filter_map(move |at| {
-        let (before, token, after) = (&tokens[at - 1], &tokens[at], &tokens[at + 1..]);
-        let fault = match &token.token {
-            Token::SingleQuotedString(text) => text_constant(text, &before.token, after),
-            like if is_word(like, "LIKE") => backslash_in_pattern(after),
-            _ => word_or_number(before, token, source),
-        };
-        Some(fault?.or_at(token.span))
-    });
-    comments.into_iter().chain(claims).chain(others)
+    faults.extend(
+        tokens
+            .iter()
+            .zip(tokens.iter().skip(1))
+            .filter_map(|(before, token)| Some(spelling(before, token, source)?.or_at(token.span))),
+    );
+    faults.extend(joined_names_of_claims(tokens));
+    let bound = Misreadings::default();
+    // An application that was built in Rust has no source to compile.
+    _ = stacker::grow(STACK_BYTES, || compile(source, &bound));
+    faults.extend(bound.0.take().into_values());
+    faults
 }
 
 /// Here `||` binds tighter than the arrows. In PostgreSQL they are equal, and go from the left.
@@ -69,7 +83,8 @@ pub(super) fn endless_comment(token: &TokenWithSpan) -> Option<Fault> {
     comment.trim_end().contains('\r').then(|| Fault::new(message, help).or_at(token.span))
 }
 
-fn word_or_number(before: &TokenWithSpan, token: &TokenWithSpan, source: &str) -> Option<Fault> {
+/// What goes wrong as the file is cut into tokens.
+fn spelling(before: &TokenWithSpan, token: &TokenWithSpan, source: &str) -> Option<Fault> {
     let (message, help) = match (&before.token, &token.token) {
         (Token::Number(number, _), Token::Word(word)) if before.span.end == token.span.start => (
             format!("`{number}{word}` is read as {number} and then a name"),
@@ -92,78 +107,95 @@ fn word_or_number(before: &TokenWithSpan, token: &TokenWithSpan, source: &str) -
                 "write a number in decimal, or bytes as X'0aff'",
             )
         }
-        _ => return None,
-    };
-    Some(Fault::new(message, help))
-}
-
-fn text_constant(text: &str, before: &Token, after: &[TokenWithSpan]) -> Option<Fault> {
-    let quoted = Value::from(text);
-    let cast = |to| Expr::Call(Function::Cast(to), vec![Expr::Literal(quoted.clone())]).eval(&[]);
-    let (message, help) = match cast_target(after) {
-        _ if matches!(before, Token::SingleQuotedString(_)) => {
-            (format!("{quoted} is read as a name"), "to join two texts, write || between them")
-        }
-        _ if text.contains('\r') => (
+        (Token::SingleQuotedString(_), Token::SingleQuotedString(text)) => (
+            format!("{} is read as a name", Value::from(&**text)),
+            "to join two texts, write || between them",
+        ),
+        (_, Token::SingleQuotedString(text)) if text.contains('\r') => (
             format!("the text {text:?} takes a CR from this file's line ends"),
             "save the file with LF line ends, or write a CR that is meant as X'0d'::TEXT",
         ),
-        // It names a claim, and it is the claim that is cast.
-        _ if matches!(before, Token::Arrow | Token::LongArrow) => return None,
-        Some(Type::Bytes) if text.contains('\\') => (
-            format!("{quoted} is cast to the bytes of those very characters, with no escapes"),
-            "write bytes as X'0aff'",
-        ),
-        Some(to) if cast(to) == Value::Null => (
-            format!("{quoted} is no {to} here, so the cast gives NULL"),
-            "write TRUE, FALSE, a finite number in decimal, or NULL",
-        ),
         _ => return None,
     };
     Some(Fault::new(message, help))
 }
 
-/// The type to which the constant before `tokens` is cast, past any casts to text.
-fn cast_target(mut tokens: &[TokenWithSpan]) -> Option<Type> {
-    loop {
-        let (first, rest) = tokens.split_first()?;
-        tokens = match &first.token {
-            Token::RParen => rest,
-            token if *token == Token::DoubleColon || is_word(token, "AS") => {
-                // `AS bool` may also name a column. Only in a CAST does a parenthesis follow.
-                let (ty, words) = type_starting(rest)?;
-                let is_closed = rest.get(words).is_some_and(|it| it.token == Token::RParen);
-                if ty != Type::Text {
-                    return (is_closed || *token == Token::DoubleColon).then_some(ty);
-                }
-                &rest[words..]
+impl Expressions<'_> {
+    /// Notes `fault`, if there is one, at `syntax`.
+    pub(super) fn misread(&self, syntax: &ast::Expr, fault: Option<Fault>) {
+        fault.into_iter().for_each(|it| self.misreadings.note(Fault::within(syntax)(it)));
+    }
+
+    pub(super) fn misread_cast(&self, operand: &Expr, to: Type) -> Option<Fault> {
+        if to == Type::Text && self.is_zoneless(operand) {
+            let message = "a date plus an interval is a TIMESTAMPTZ, so its text ends in +00";
+            return Some(Fault::new(message, "cast the date to TIMESTAMPTZ first"));
+        }
+        let is_variable = |it: &Expr| {
+            matches!(it, Expr::Column(_) | Expr::Claim(_) | Expr::InQuery(..) | Expr::Today)
+        };
+        let quoted = first(operand, &is_variable).is_none().then(|| operand.eval(&[]))?;
+        let cast = Expr::Call(Function::Cast(to), vec![Expr::Literal(quoted.clone())]);
+        let (message, help) = if quoted.as_text()?.contains('\\') && to == Type::Bytes {
+            (
+                format!("{quoted} is cast to the bytes of those very characters, with no escapes"),
+                "write bytes as X'0aff'",
+            )
+        } else if cast.eval(&[]) == Value::Null {
+            (
+                format!("{quoted} is no {to} here, so the cast gives NULL"),
+                "write TRUE, FALSE, a finite number in decimal, or NULL",
+            )
+        } else {
+            return None;
+        };
+        Some(Fault::new(message, help))
+    }
+
+    /// The `arguments` have not been widened yet.
+    pub(super) fn misread_call(&self, function: Function, arguments: &[Expr]) -> Option<Fault> {
+        let (message, help) = match (function, arguments) {
+            // In PostgreSQL a backslash escapes unless there is an `ESCAPE`.
+            (Function::Like { escape: None }, [_, pattern]) => {
+                let has_backslash = |it: &Expr| matches!(it, Expr::Literal(Value::Text(text)) if text.contains('\\'));
+                let part = first(pattern, &has_backslash)?.eval(&[]);
+                (
+                    format!("the backslash in the pattern {part} escapes nothing"),
+                    r"add ESCAPE '\' for it to escape, as in PostgreSQL; if it is a plain character, name another escape",
+                )
+            }
+            (Function::InSplit, [_, _, separator])
+                if separator.domain(&self.row).ok()?.nullable =>
+            {
+                (
+                    "this separator may be NULL, which gives NULL and not each character".into(),
+                    "give a separator that cannot be NULL, as COALESCE does",
+                )
+            }
+            (Function::NullIf, [kept, other])
+                if [kept, other].map(|it| self.type_of(it))
+                    == [Type::Date, Type::Timestamp].map(Some) =>
+            {
+                ("NULLIF of a date and a time gives a time".into(), "cast one to the other's type")
             }
             _ => return None,
         };
+        Some(Fault::new(message, help))
+    }
+
+    /// Whether PostgreSQL may give it the type `TIMESTAMP`, which has no time zone.
+    fn is_zoneless(&self, time: &Expr) -> bool {
+        self.type_of(time) == Some(Type::Timestamp)
+            && !matches!(time, Expr::Call(Function::Cast(_), _))
+            && (self.shifted_dates.contains(time) || time.operands().any(|it| self.is_zoneless(it)))
+    }
+
+    pub(super) fn type_of(&self, expr: &Expr) -> Option<Type> {
+        expr.domain(&self.row).ok()?.ty
     }
 }
 
-/// `tokens` follow a `LIKE`. In PostgreSQL a backslash escapes unless there is an `ESCAPE`.
-fn backslash_in_pattern(tokens: &[TokenWithSpan]) -> Option<Fault> {
-    let (mut depth, mut awaits_operand, mut found) = (0_usize, true, None);
-    for TokenWithSpan { token, span } in tokens {
-        match token {
-            Token::LParen => depth += 1,
-            Token::RParen if depth > 0 => depth -= 1,
-            _ if is_word(token, "CASE") => depth += 1,
-            _ if is_word(token, "END") && depth > 0 => depth -= 1,
-            Token::SingleQuotedString(text) if text.contains('\\') => found = Some((token, span)),
-            Token::SemiColon => break,
-            _ if depth > 0 => {}
-            _ if is_word(token, "ESCAPE") => return None,
-            Token::StringConcat | Token::DoubleColon | Token::Period => {}
-            _ if awaits_operand => {}
-            _ => break,
-        }
-        awaits_operand = matches!(token, Token::StringConcat | Token::DoubleColon | Token::Period);
-    }
-    let (pattern, span) = found?;
-    let message = format!("the backslash in the pattern {pattern} escapes nothing");
-    let help = r"add ESCAPE '\' for it to escape, as in PostgreSQL; if it is a plain character, name another escape";
-    Some(Fault::new(message, help).or_at(*span))
+/// The first part of `expr` that passes `test`.
+fn first<'e>(expr: &'e Expr, test: &impl Fn(&Expr) -> bool) -> Option<&'e Expr> {
+    test(expr).then_some(expr).or_else(|| expr.operands().find_map(|it| first(it, test)))
 }

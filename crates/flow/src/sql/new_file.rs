@@ -19,7 +19,7 @@ impl App {
         let is_new = |fault: &Fault| {
             kept.get_mut(&fault.message).filter(|left| **left > 0).map(|left| *left -= 1).is_none()
         };
-        if let Some(fault) = misread::find(self.source()).find(is_new) {
+        if let Some(fault) = misread::find(self.source()).into_iter().find(is_new) {
             return Err(fault.in_source(self.source()));
         }
         let mut reads = self.grants().iter().filter(|grant| grant.right == Right::Read);

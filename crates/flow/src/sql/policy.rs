@@ -10,6 +10,7 @@ use super::{
     Fault, Outcome,
     expression::Expressions,
     grant::find,
+    misread::Misreadings,
     query::{Heading, Rows},
     scope::Scope,
     statement::{Statement, is_word, name_of},
@@ -30,6 +31,7 @@ pub(super) struct Policy {
     /// Empty for `PUBLIC`: every role that may write the relation.
     roles: Vec<Ident>,
     check: ast::Expr,
+    misreadings: Misreadings,
 }
 
 impl Policy {
@@ -63,7 +65,14 @@ impl Policy {
         if let Some([_, from]) = tokens.find(is_from) {
             return Err(Fault::new("a policy cannot read a table", KEYS_HELP).or_at(from.span));
         }
-        Ok(Self { name, relation, is_restrictive, roles, check })
+        Ok(Self {
+            name,
+            relation,
+            is_restrictive,
+            roles,
+            check,
+            misreadings: statement.misreadings.clone(),
+        })
     }
 
     /// Adds it to `app`, which must have all its grants.
@@ -129,7 +138,8 @@ impl Policy {
                 .collect(),
         };
         let scope = Scope::new(Some(&relation.name), rows);
-        let check = Expressions::new(&scope, "a policy").condition(&self.check)?;
+        let check =
+            Expressions::new(&scope, "a policy", &self.misreadings).condition(&self.check)?;
         if check.reads_today() {
             let message =
                 "a policy cannot read CURRENT_DATE, since a write may be judged days later";

@@ -18,6 +18,7 @@ use super::{
     coercion::{rounds_numeric, widen},
     expression::Expressions,
     from::plain_name,
+    misread::Misreadings,
     scope::{Scope, columns_of, resolve},
     statement::name_of,
 };
@@ -29,6 +30,7 @@ pub(super) struct Binder<'a> {
     /// Every relation in the file, including those not yet in `app`.
     pub declared: &'a [String],
     pub tokens: &'a [TokenWithSpan],
+    pub misreadings: &'a Misreadings,
 }
 
 /// The result of a query.
@@ -103,12 +105,12 @@ impl Binder<'_> {
     fn select(&self, select: &Select, duplicates: Duplicates) -> Outcome<Rows> {
         self.check_select(select)?;
         let mut scope = self.sources(&select.from)?;
-        let mut expressions = Expressions::new(&scope, "WHERE");
+        let mut expressions = Expressions::new(&scope, "WHERE", self.misreadings);
         expressions.binder = Some(self);
         let condition = select.selection.iter().map(|condition| expressions.condition(condition));
         scope.plan = scope.plan.clone().filter(condition.collect::<Outcome<_>>()?);
 
-        let mut expressions = Expressions::with_aggregates(&scope);
+        let mut expressions = Expressions::with_aggregates(&scope, self.misreadings);
         let mut items = Vec::new();
         for item in &select.projection {
             items.extend(select_item(item, &mut expressions).map_err(Fault::within(item))?);
@@ -145,7 +147,9 @@ impl Binder<'_> {
                 ));
             }
         };
-        let keys = keys.iter().map(|key| group_key(key, scope, items).map_err(Fault::within(key)));
+        let keys = keys
+            .iter()
+            .map(|key| group_key(key, scope, items, self.misreadings).map_err(Fault::within(key)));
         let keys = keys.collect::<Outcome<Vec<_>>>()?;
         let having =
             select.having.iter().map(|having| Ok((having, expressions.condition(having)?)));
@@ -205,7 +209,12 @@ fn implied_name(expr: &ast::Expr) -> Option<String> {
 }
 
 /// A `GROUP BY` key: an expression, or a selected column by its number or its alias.
-fn group_key(key: &ast::Expr, scope: &Scope, items: &[(Heading, Expr)]) -> Outcome<(Expr, Domain)> {
+fn group_key(
+    key: &ast::Expr,
+    scope: &Scope,
+    items: &[(Heading, Expr)],
+    misreadings: &Misreadings,
+) -> Outcome<(Expr, Domain)> {
     let selected = match key {
         ast::Expr::Value(value) => {
             let number = value.to_string().parse::<usize>().ok();
@@ -222,7 +231,7 @@ fn group_key(key: &ast::Expr, scope: &Scope, items: &[(Heading, Expr)]) -> Outco
     };
     let key = match selected {
         Some((_, item)) => item.clone(),
-        None => Expressions::new(scope, "GROUP BY").bind(key)?,
+        None => Expressions::new(scope, "GROUP BY", misreadings).bind(key)?,
     };
     // Only an aggregate reads a column past the end of the row.
     let domain = key.domain(&scope.row).map_err(|_| {

@@ -8,7 +8,7 @@ use sqlparser::{
     tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer},
 };
 
-use super::{Fault, Outcome, dump};
+use super::{Fault, Outcome, dump, misread::Misreadings};
 use crate::TooLarge;
 
 /// Chains such as `1 + 1 + …` are parsed by a loop, so only their length bounds their depth.
@@ -47,12 +47,14 @@ pub(super) fn name_of(ident: &Ident) -> String {
 pub(super) struct Statement {
     parser: Parser<'static>,
     pub tokens: Vec<TokenWithSpan>,
+    pub misreadings: Misreadings,
 }
 
 impl Statement {
     pub fn new(tokens: Vec<TokenWithSpan>) -> Outcome<Self> {
         TOKENS.check(tokens.len()).map_err(|error| Fault::from(error).or_at(tokens[0].span))?;
-        Ok(Self { parser: Parser::new(&Syntax).with_tokens_with_locations(tokens.clone()), tokens })
+        let parser = Parser::new(&Syntax).with_tokens_with_locations(tokens.clone());
+        Ok(Self { parser, tokens, misreadings: Misreadings::default() })
     }
 
     /// Reads these words or symbols, given with spaces between, if they all come next.
@@ -62,6 +64,11 @@ impl Statement {
         let is_found = words.clone().enumerate().all(is_next);
         words.filter(|_| is_found).for_each(|_| self.parser.advance_token());
         is_found
+    }
+
+    /// Reads one token, whatever it is.
+    pub fn skip(&mut self) {
+        self.parser.advance_token();
     }
 
     /// Reads the first of these phrases that comes next, and returns its meaning.

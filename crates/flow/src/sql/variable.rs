@@ -3,14 +3,14 @@
 use sqlparser::{
     ast::{self, Ident},
     parser::Parser,
-    tokenizer::{Span, Token, TokenWithSpan},
+    tokenizer::{Span, Token},
 };
 
 use super::{
     Fault, Outcome, coercion, dump,
     expression::default_value,
     options::Options,
-    statement::{Statement, is_word, name_of},
+    statement::{Statement, name_of},
 };
 use crate::{Column, Concurrent, Draft, Export, Merge, Precision, Retention, TallyKind, Type};
 
@@ -62,15 +62,6 @@ struct Field {
 /// The type with this name, for `CAST`.
 pub(super) fn type_named(name: &str) -> Outcome<Type> {
     Type::named(name).ok_or_else(|| unknown_type(name, usual_types()))
-}
-
-/// The type whose name `tokens` start with, and how many words that has.
-pub(super) fn type_starting(tokens: &[TokenWithSpan]) -> Option<(Type, usize)> {
-    spellings().find_map(|(name, ty)| {
-        let words = name.split(' ').count();
-        let mut pairs = tokens.get(..words)?.iter().zip(name.split(' '));
-        pairs.all(|(token, word)| is_word(&token.token, word)).then_some((ty, words))
-    })
 }
 
 fn unknown_type<'a>(name: &str, known: impl Iterator<Item = &'a str>) -> Fault {
@@ -157,8 +148,8 @@ impl Variable {
             Ok("NULL or NOT NULL")
         } else if statement.eat("DEFAULT") {
             let default = parse_default(statement, field.column.ty)?;
-            field.column.default =
-                default_value(&default, field.column.ty).map_err(Fault::at(&field.name))?;
+            field.column.default = default_value(&default, field.column.ty, &statement.misreadings)
+                .map_err(Fault::at(&field.name))?;
             Ok("DEFAULT")
         } else if statement.eat("MERGE") {
             let merge = statement.choose(&[("MAX", Merge::Max), ("MIN", Merge::Min)]);

@@ -7,6 +7,7 @@ use sqlparser::{
 
 use super::{
     Fault, Outcome,
+    misread::Misreadings,
     query::{Binder, Duplicates, Heading},
     statement::{Statement, name_of},
     variable::declared_name,
@@ -19,6 +20,7 @@ pub(super) struct View {
     columns: Option<Vec<Ident>>,
     query: Box<Query>,
     tokens: Vec<TokenWithSpan>,
+    misreadings: Misreadings,
 }
 
 impl View {
@@ -29,12 +31,18 @@ impl View {
             statement.eat("(").then(|| statement.closed_list(Statement::name)).transpose()?;
         statement.expect("AS")?;
         let query = statement.query()?;
-        Ok(Self { name, columns, query, tokens: statement.tokens.clone() })
+        let (tokens, misreadings) = (statement.tokens.clone(), statement.misreadings.clone());
+        Ok(Self { name, columns, query, tokens, misreadings })
     }
 
     /// `declared` names every relation in the file, including those still to come.
     pub fn declare(&self, draft: &mut Draft, declared: &[String]) -> Outcome<()> {
-        let binder = Binder { app: draft.app(), declared, tokens: &self.tokens };
+        let binder = Binder {
+            app: draft.app(),
+            declared,
+            tokens: &self.tokens,
+            misreadings: &self.misreadings,
+        };
         let rows = binder.query(&self.query, Duplicates::Merge)?;
         let headings = match &self.columns {
             Some(columns) => columns.iter().map(Heading::from).collect(),

@@ -14,6 +14,7 @@ use crate::{
     App, Claims, Concurrent, Definition, Plan, Relation, RelationId, Row, Rows,
     graph::{Batch, Compiler, Excess, Graph, NodeId, Purpose, Sign},
     inputs::tallies::{Rise, Tallies},
+    plan::Keys,
     read::Sorted,
 };
 
@@ -24,7 +25,8 @@ pub(crate) struct Maintained {
     carriers: Vec<NodeId>,
     /// The variables that are scanned.
     scans: BTreeMap<RelationId, NodeId>,
-    layouts: BTreeMap<RelationId, Layout>,
+    /// With the length of each factor's key.
+    layouts: BTreeMap<RelationId, (Layout, Vec<usize>)>,
     /// The node of each factor of each view.
     sinks: Vec<NodeId>,
     /// For each sink, which factor of which view it is, and its rows.
@@ -71,7 +73,7 @@ impl Maintained {
         claims: &Claims,
         tallies: &mut Tallies,
     ) -> Self {
-        let views = vec![(view, Factors::shown_as(app, view, shown), unique_key_len(shown))];
+        let views = vec![(view, Factors::shown_as(app, view, shown), shown.unique_key_len())];
         Self::compile(app, views, Some(Cut::of(app, view)), Some(claims), Purpose::Serving, tallies)
     }
 
@@ -89,12 +91,13 @@ impl Maintained {
     }
 
     pub fn read(&self, view: RelationId) -> Option<Rows<'_>> {
-        let layout = self.layouts.get(&view)?.clone();
+        let (layout, key_lens) = self.layouts.get(&view)?;
         if self.suspended_join(view).is_some() {
             return Some(Rows::withheld(layout.width()));
         }
         let factors = self.outputs.iter().filter(|(owner, ..)| *owner == view);
-        Some(Rows::product(factors.map(|(.., output)| Sorted::Output(output)).collect(), layout))
+        let factors = factors.map(|(_, factor, output)| Sorted::Output(output, key_lens[*factor]));
+        Some(Rows::product(factors.collect(), layout.clone()))
     }
 
     /// The join that keeps `view` from being read, if any does.
@@ -200,11 +203,16 @@ impl Maintained {
         let graph = compiler.finish();
         let (mut layouts, mut outputs) = (BTreeMap::new(), Vec::new());
         for (view, Factors { plans, layout }, key_len) in views {
-            for factor in 0..plans.len() {
-                let key_len = key_len.map(|columns| layout.share_of(factor, columns));
-                outputs.push((view, factor, Output::new(key_len)));
+            let mut key_lens = Vec::new();
+            for (factor, plan) in plans.iter().enumerate() {
+                let share = layout.share_of(factor, key_len.unwrap_or(layout.width()));
+                let own = Keys::of(plan, app).key_len().min(share);
+                // Only at a holder may versions of one row meet.
+                let may_meet = cut.is_some() && (key_len.is_some() || own < share);
+                outputs.push((view, factor, Output::new(may_meet.then_some(own))));
+                key_lens.push(own);
             }
-            layouts.insert(view, layout);
+            layouts.insert(view, (layout, key_lens));
         }
         let mut maintained =
             Self { graph, carriers, scans, layouts, sinks, outputs, shown: Batch::default() };
@@ -234,8 +242,10 @@ impl Maintained {
     }
 }
 
-/// How many leading columns identify a row, if that is fewer than all.
-fn unique_key_len(relation: &Relation) -> Option<usize> {
-    let keeps_all = relation.definition == Definition::Table(Concurrent::KeepAll);
-    (relation.key_len < relation.columns.len() && !keeps_all).then_some(relation.key_len)
+impl Relation {
+    /// How many leading columns identify a row, if that is fewer than all.
+    pub(crate) fn unique_key_len(&self) -> Option<usize> {
+        let keeps_all = self.definition == Definition::Table(Concurrent::KeepAll);
+        (self.key_len < self.columns.len() && !keeps_all).then_some(self.key_len)
+    }
 }

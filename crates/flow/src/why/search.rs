@@ -87,7 +87,8 @@ impl<'a> Search<'a> {
             }
             Plan::Fold { input, group, aggregates } => {
                 let paths = self.paths(input, &passed_down(wanted, |at| group.get(at).copied()));
-                fold(plan, paths, group, aggregates)
+                // A sum of only some of a group's rows would be false.
+                if self.is_spent() { vec![] } else { fold(plan, paths, group, aggregates) }
             }
             Plan::Lookup { input, tally, key } => {
                 let width = input.width(self.replica.app());
@@ -99,7 +100,7 @@ impl<'a> Search<'a> {
         // A value that is computed could not be passed down, so rows without it are dropped here.
         let found_any = !paths.is_empty();
         paths.retain(|path| path.row.as_ref().is_none_or(|row| has(row, wanted)));
-        if found_any && paths.is_empty() {
+        if found_any && paths.is_empty() && !self.is_spent() {
             paths.push(Path::broken(Fact::NoneGives(plan, wanted.clone())));
         }
         paths

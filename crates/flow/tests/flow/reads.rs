@@ -9,6 +9,7 @@ const SQL: &str = "
     CREATE TABLE b (id BIGINT PRIMARY KEY);
     CREATE TABLE hits (id BIGINT PRIMARY KEY, count COUNTER);
     CREATE VIEW swapped AS SELECT n, x FROM a;
+    CREATE VIEW offers AS SELECT h.id, h.count, b.id AS slot FROM hits h CROSS JOIN b;
     CREATE VIEW triples AS SELECT b.id, a.x, h.count, a.y FROM a CROSS JOIN b CROSS JOIN hits h;";
 const RELATIONS: [&str; 4] = ["a", "hits", "swapped", "triples"];
 
@@ -60,6 +61,23 @@ fn a_page_resumes_after_its_last_row_even_if_that_has_gone() {
             let rest = before[place + 1..].iter().filter(|row| rows.contains(row)).cloned();
             assert!(rows.after(last).eq(rest), "{name} after {last:?}");
         }
+    }
+}
+
+#[test]
+fn pages_give_each_key_once_though_every_count_rises_between_them() {
+    for name in ["hits", "offers"] {
+        let mut server = server();
+        let key = |row: &Row| [&row[..1], &row[2..]].concat();
+        let all = Vec::from_iter(server.replica.read(server.id(name)).iter());
+        let mut given = vec![all[0].clone()];
+        for _ in &all {
+            server.count("hits", 1, 10 + given.len() as u64);
+            server.count("hits", 3, 10 + given.len() as u64);
+            let next = server.replica.read(server.id(name)).after(given.last().unwrap()).next();
+            given.extend(next);
+        }
+        assert!(given.iter().map(key).eq(all.iter().map(key)), "{name}: {given:?}");
     }
 }
 

@@ -114,3 +114,44 @@ fn text_after_a_claim_is_refused_where_it_would_join_the_claims_name() {
         assert_eq!(reading(claim.into()).check_as_new(None), Ok(()), "{claim}");
     }
 }
+
+#[test]
+fn a_misread_form_is_refused_however_it_is_spelled_and_wherever_it_stands() {
+    let file = |rest: &str| {
+        let table = "CREATE TABLE t (id BIGINT PRIMARY KEY, name TEXT, day DATE, at TIMESTAMPTZ);
+                     CREATE SET s (flag BOOLEAN); GRANT INSERT ON s TO phone;";
+        App::from_sql(&format!("{table} {rest};")).expect(rest)
+    };
+    let view = |value: &str| format!("CREATE VIEW v AS SELECT id, {value} AS x FROM t");
+    let misread = [
+        view("BOOLEAN 't'"),
+        view("CAST(LOWER('T') AS BOOLEAN)"),
+        view(r"BYTEA '\x0aff'"),
+        view(r"name LIKE TEXT 'a\_b'"),
+        view("'a' = ANY(string_to_array('abc', name))"),
+        view("COALESCE(day + INTERVAL '1 day', NULL)::TEXT"),
+        view("NULLIF(day, at)"),
+        "CREATE TABLE u (id BIGINT PRIMARY KEY, on_air BOOLEAN DEFAULT BOOLEAN 't')".into(),
+        "CREATE POLICY p ON s FOR INSERT WITH CHECK (flag = BOOLEAN 't')".into(),
+        "ALTER TABLE t ADD COLUMN paused BOOLEAN, OWNER TO ads".into(),
+        "COMMENT ON TABLE t IS 'a' ALTER TABLE t DROP COLUMN name".into(),
+        "SET lock_timeout = 0 DROP TABLE t".into(),
+    ];
+    for rest in misread {
+        let app = file(&rest);
+        assert!(app.check_as_new(None).is_err(), "{rest}");
+        assert_eq!(app.check_as_new(Some(&app)), Ok(()), "{rest}");
+    }
+    let sound = [
+        view("BOOLEAN 'true'"),
+        view("(day::TIMESTAMPTZ + INTERVAL '1 day')::TEXT"),
+        view("(day + INTERVAL '1 day')::DATE::TEXT"),
+        view("NULLIF(at, day)"),
+        "ALTER TABLE ONLY public.t OWNER TO ads; ALTER SCHEMA public OWNER TO \"An Owner\"".into(),
+        "COMMENT ON COLUMN public.t.name IS NULL; COMMENT ON CONSTRAINT t_pkey ON t IS 'a'".into(),
+        "SET lock_timeout TO '1s'; SELECT pg_catalog.set_config('search_path', '', false)".into(),
+    ];
+    for rest in sound {
+        assert_eq!(file(&rest).check_as_new(None), Ok(()), "{rest}");
+    }
+}

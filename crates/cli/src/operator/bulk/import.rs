@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use driftwood::flow::Type;
 use driftwood_client::api::{Durability, JsonRow, Operation, RelationKind, RelationSchema};
 use driftwood_text::cell;
-use serde_json::{json, value::RawValue};
+use serde_json::{Value as Json, json, value::RawValue};
 
 use super::{
     Format, batches, csv,
@@ -55,13 +55,9 @@ pub fn run(options: &Options) -> Result<()> {
     let rows: Box<dyn Iterator<Item = _>> = match Format::choose(*format, input.file.as_deref()) {
         Format::Csv => Box::new(csv::rows(file, b',', &variable, spelling)?),
         Format::Tsv => Box::new(csv::rows(file, b'\t', &variable, spelling)?),
-        Format::Jsonl if variable.columns.iter().any(|column| column.ty == Type::Numeric) => {
-            let rows = json_lines(file, JSON_ROW);
-            Box::new(rows.map(|line| Ok(line?.and_then(|row| with_exact_numbers(&variable, row)))))
-        }
         Format::Jsonl => {
             let rows = json_lines(file, JSON_ROW);
-            Box::new(rows.map(|line| Ok(line?.and_then(|row| Ok(respelled(&variable, row))))))
+            Box::new(rows.map(|line| Ok(line?.and_then(|row| respelled(&variable, row)))))
         }
     };
     let mut unchanged = 0;
@@ -89,35 +85,36 @@ pub fn run(options: &Options) -> Result<()> {
     answer.print(connection.access.json)
 }
 
-/// PostgreSQL writes a `NUMERIC` as a JSON number. Its digits become a string here, and never a double.
-fn with_exact_numbers(
-    schema: &RelationSchema,
-    written: BTreeMap<String, Box<RawValue>>,
-) -> Result<JsonRow> {
+/// A row as the edge takes it. A number is judged by its digits, and never as a double.
+fn respelled(schema: &RelationSchema, written: BTreeMap<String, Box<RawValue>>) -> Result<JsonRow> {
     let mut row = JsonRow::new();
     for (name, value) in written {
-        let is_exact = value.get().starts_with(|it: char| it == '-' || it.is_ascii_digit())
-            && schema.columns.iter().any(|it| it.ty == Type::Numeric && it.name == name);
-        row.insert(name, if is_exact { value.get().into() } else { value.get().parse()? });
-    }
-    Ok(respelled(schema, row))
-}
-
-/// `row`, with pandas' `7.0` for an integer and PostgreSQL's `\x0aff` as the edge takes them.
-fn respelled(schema: &RelationSchema, mut row: JsonRow) -> JsonRow {
-    let is_exact = |real: &f64| real.fract() == 0.0 && real.abs() < cell::EXACT_MAX as f64;
-    for column in &schema.columns {
-        let Some(value) = row.get_mut(&column.name) else { continue };
-        let plain = match column.ty {
-            Type::Int => value.as_f64().filter(is_exact).map(|real| (real as i64).into()),
-            Type::Bytes => value.as_str().and_then(csv::bytes),
+        let (text, column) = (value.get(), schema.columns.iter().find(|it| it.name == name));
+        let is_number = text.starts_with(|it: char| it == '-' || it.is_ascii_digit());
+        let plain = match column.map(|it| it.ty) {
+            // PostgreSQL writes a `NUMERIC` as a number, and bytes as `\x0aff`.
+            Some(Type::Numeric) if is_number => Some(text.into()),
+            Some(Type::Bytes) => text.parse::<Json>()?.as_str().and_then(csv::bytes),
+            Some(Type::Int) if is_number => Some(Json::from(integer(text).with_context(|| {
+                format!(
+                    "column {name} is BIGINT: give an integer that fits 64 bits, not {text:.60}"
+                )
+            })?)),
             _ => None,
         };
-        if let Some(plain) = plain {
-            *value = plain;
-        }
+        row.insert(name, plain.map_or_else(|| text.parse(), Ok)?);
     }
-    row
+    Ok(row)
+}
+
+/// pandas writes `7.0` in a column that has gaps. A large one has been through a double, and may be rounded.
+fn integer(number: &str) -> Option<i64> {
+    number.parse().ok().or_else(|| {
+        let nearest = number.parse::<f64>().ok()? as i64;
+        let is_equal =
+            Type::Numeric.parse(number).ok()? == Type::Numeric.parse(&nearest.to_string()).ok()?;
+        (is_equal && nearest.unsigned_abs() < cell::EXACT_MAX).then_some(nearest)
+    })
 }
 
 /// The writes that put `row` in `schema`'s variable. The edge checks its types.

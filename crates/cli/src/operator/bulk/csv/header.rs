@@ -20,6 +20,8 @@ pub(super) struct Header<'a> {
     pub line: usize,
     pub dialect: Dialect,
     pub names: Vec<String>,
+    /// For each name, whether it is in quotes.
+    pub quoting: Vec<bool>,
     /// For each name, its column.
     pub columns: Vec<Option<&'a ColumnSchema>>,
     /// The lines before it, which are taken for a title.
@@ -77,7 +79,8 @@ impl<'a> Header<'a> {
         let names = record.fields().map(|it| String::from_utf8_lossy(it.bytes).trim().to_owned());
         let names = Vec::from_iter(names);
         let columns = names.iter().map(|name| column_named(name, relation)).collect();
-        Some(Self { line, dialect, names, columns, above: Vec::new() })
+        let quoting = record.fields().map(|it| it.is_quoted).collect();
+        Some(Self { line, dialect, names, quoting, columns, above: Vec::new() })
     }
 
     fn named(&self) -> impl Iterator<Item = &'a ColumnSchema> {

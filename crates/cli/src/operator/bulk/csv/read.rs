@@ -29,6 +29,9 @@ pub struct Spelling {
     /// Whether the day or the month comes first in CSV. Needed only if a date could be read both ways.
     #[arg(long, value_name = "ORDER", value_parser = ["dmy", "mdy"])]
     date_order: Option<String>,
+    /// In a file with tabs, `\n` and the like are plain text, and not PostgreSQL's escapes.
+    #[arg(long)]
+    plain_backslashes: bool,
 }
 
 /// The rows of a file whose header names some of `relation`'s columns, in any order.
@@ -50,7 +53,9 @@ pub fn rows<'a>(
         Some(_) => Order::MonthFirst,
         None => Order::Unknown,
     };
-    let reader = Reader { relation, header, null: spelling.null.as_deref(), decimal, date_order };
+    let may_escape = header.dialect.separator == b'\t' && !spelling.plain_backslashes;
+    let null = spelling.null.as_deref();
+    let reader = Reader { relation, header, null, decimal, date_order, may_escape };
     reader.check_title()?;
     let (mut record, mut marks) = (Record::default(), Marks::default());
     Ok(iter::from_fn(move || {
@@ -76,6 +81,8 @@ struct Reader<'a> {
     null: Option<&'a str>,
     decimal: Decimal,
     date_order: Order,
+    /// Whether the file may be in PostgreSQL's text format.
+    may_escape: bool,
 }
 
 impl Reader<'_> {
@@ -84,8 +91,7 @@ impl Reader<'_> {
         let mut record = Record::default();
         for (number, line) in (1..).zip(&self.header.above) {
             let is_row = record.read(&mut Lines::new(&line[..]), self.header.dialect).is_ok()
-                && record.fields().filter(|it| !it.bytes.is_empty()).count() > 1
-                && self.row(&record).is_ok();
+                && self.could_be_row(&record);
             ensure!(
                 !is_row,
                 "line {number} looks like a row, but the header is line {}; keep one header, and no row above it",
@@ -93,6 +99,21 @@ impl Reader<'_> {
             );
         }
         Ok(())
+    }
+
+    /// A lone text in a file of several columns is a title, even if the other columns may be null.
+    fn could_be_row(&self, record: &Record) -> bool {
+        let Ok(row) = self.row(record) else { return false };
+        let fields = record.fields().zip(&self.header.columns);
+        match Vec::from_iter(fields.filter(|(field, _)| !field.bytes.trim_ascii().is_empty()))[..] {
+            [] | [(_, None)] => false,
+            [(_, Some(column))] if column.ty.is_logical() => {
+                let text = row.get(&column.name).and_then(Json::as_str);
+                text.is_some_and(|text| column.ty.parse(text).is_ok())
+            }
+            [(_, Some(column))] => !is_textual(column) || self.header.columns.len() == 1,
+            _ => true,
+        }
     }
 
     /// Fails once the file has had both a number that was read by a guess, and a decimal comma.
@@ -132,17 +153,23 @@ impl Reader<'_> {
     }
 
     fn row(&self, record: &Record) -> Result<JsonRow> {
-        let Header { columns, names, .. } = &self.header;
+        let Header { columns, names, quoting, .. } = &self.header;
         let (found, expected) = (record.fields().len(), columns.len());
         ensure!(
             found <= expected && columns[found..].iter().all(Option::is_none),
             "found {found} fields, but the header has {expected}"
         );
-        let is_name = |(field, name): (Field, &String)| field.bytes == name.as_bytes();
-        let is_plain = record.fields().all(|it| !it.is_quoted);
+        let first = record.fields().next().filter(|it| !it.is_quoted);
         ensure!(
-            !(found > 1 && is_plain && record.fields().zip(names).all(is_name)),
-            "it repeats the header; delete it, or if it is a row, quote its fields"
+            !first.is_some_and(|it| it.bytes.starts_with("\u{feff}".as_bytes())),
+            "it has a byte order mark, so a second file starts here; import each file by itself"
+        );
+        let is_name = |(field, name): (Field, &String)| field.bytes == name.as_bytes();
+        let quoted = || record.fields().map(|it| it.is_quoted);
+        ensure!(
+            !(record.fields().zip(names).all(is_name)
+                && (quoted().all(|it| !it) || quoted().eq(quoting.iter().copied()))),
+            "it repeats the header; delete it, or if it is a row, quote its fields and not the header's"
         );
         let mut row = JsonRow::new();
         for (place, (field, column)) in record.fields().zip(columns).enumerate() {
@@ -183,6 +210,14 @@ impl Reader<'_> {
         }
         let is_escaped =
             self.null == Some(BACKSLASH_N) && text != BACKSLASH_N && looks_like_backslash_n(text);
+        let has_escape =
+            || text.as_bytes().windows(2).any(|it| it[0] == b'\\' && br"bfnrtv\".contains(&it[1]));
+        ensure!(
+            !self.may_escape || field.is_quoted || is_escaped || !has_escape(),
+            "column {} has a backslash that may be an escape. If PostgreSQL wrote the file, have it write \
+             (FORMAT csv, HEADER); if the backslash is text, give --plain-backslashes",
+            column.name
+        );
         let value = match column.ty {
             Type::Text => Ok(text[usize::from(is_escaped)..].into()),
             Type::Bytes => Ok(bytes(text).unwrap_or_else(|| text.into())),
