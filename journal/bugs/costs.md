@@ -48,3 +48,15 @@ A return's two waits are as they were at `59f87a1`. Cap lag's ranges overlap. Pe
 None of those fixes keeps more than a few bytes without a fault, and `3e1ed4f` took from 123 to 133 MB over its six runs.
 Earlier series gave 411 returns per CPU-second and a p99 of 174 ms at `3b4591e`, 401 and 176 ms at `95b5402`, and 416 and 173 ms at `99c08da`. The installs' p99 was 112, 151 and 145 ms in those, so it varies much.
 This storm has five edges. So it does not show the further round trip that a carried batch now takes among more than nine, nor [the totals that a large cluster now stores](sum-that-outlived-its-shares.md).
+
+## Since `2c0f1acd`
+
+`driftwood-lab load workloads/storm.toml` on 32 cores, three runs of each commit in turns. Each figure is the median, with the range. Every count was exact.
+
+| | `2c0f1acd` | `e2fb1eb6`, with the worst 60 fixed |
+|---|--:|--:|
+| Syncs per CPU-second | 435 (432 to 447) | 415 (385 to 444) |
+| A return, median | 27.0 ms | 27.2 ms |
+| A return, 99th percentile | 163 ms | 173 ms |
+
+Gossip and memory did not change.
