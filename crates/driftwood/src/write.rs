@@ -72,7 +72,8 @@ impl Device {
     }
 
     /// Lets go of writes that are refused or waiting, in one commit. They are never sent again, and their
-    /// stage is `Refused`. It stops with an error at the first that is neither.
+    /// stage is `Refused`. A write that is [in doubt](crate::Stage::InDoubt) stands for all of those: they
+    /// keep their stage, and syncs can be safe again. It stops with an error at any other write.
     pub fn discard(&self, writes: &[WriteId]) -> Result<(), Error> {
         self.transact(|core, disk| writes.iter().try_for_each(|&write| core.discard(disk, write)))
     }

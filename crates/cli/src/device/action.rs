@@ -73,9 +73,9 @@ pub enum Action {
     Status,
     /// Print the writes that are not safe, and why: pending, waiting or refused.
     Undelivered,
-    /// Let go of writes that are refused or waiting. They are never sent again.
+    /// Let go of writes that are refused, waiting or in doubt, so that syncs can be safe again.
     Discard {
-        /// Their numbers, as `undelivered` prints them [default: every refused write].
+        /// Their numbers, as `undelivered` prints them [default: all that are refused or in doubt].
         #[arg(value_name = "WRITE")]
         writes: Vec<u64>,
     },

@@ -72,8 +72,8 @@ fn shortfall(report: &SyncReport) -> Option<&'static str> {
              or has just been given a policy; `undelivered` lists them",
         ),
         (false, _) if report.in_doubt > 0 => Some(
-            "the writes are not safe, and some are in doubt, as their ledger lost all its disks; \
-             `driftwood ledger doubts` lists those",
+            "the writes are not safe, and some are in doubt, as when their ledger lost all its disks; \
+             `driftwood ledger doubts` lists those, and `discard` lets go of them",
         ),
         (false, _) => {
             Some("the writes are saved but not yet safe, as the edge is cut off; sync again later")

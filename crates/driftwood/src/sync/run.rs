@@ -46,8 +46,7 @@ pub struct SyncReport {
     /// The URL of the edge that served it.
     pub edge: String,
     /// Every write made before the sync is safe. If not, the edge has them but is cut off, or some
-    /// are in doubt. After that no sync is safe until the next write, and then this speaks of the
-    /// writes since.
+    /// are in doubt. After that no sync is safe until the application has [discarded](Device::discard) those.
     pub safe: bool,
     /// How many of all the device's writes are [in doubt](crate::Stage::InDoubt). Syncing again
     /// does not change them.
@@ -136,6 +135,8 @@ pub(super) struct Run<'a> {
     decliners: Vec<String>,
     interrupted: Option<Interrupted>,
     sessions_given_up: u32,
+    /// Some edge has answered a question or a check.
+    has_had_answers: bool,
     /// This attempt's last request had only a question or a check, and got no whole reply.
     may_ask_again: bool,
     /// There is no room for the views, so the rest of the sync only hands over the writes.
@@ -250,6 +251,7 @@ impl<'a> Run<'a> {
             decliners: Vec::new(),
             interrupted: None,
             sessions_given_up: 0,
+            has_had_answers: false,
             may_ask_again: false,
             is_disk_full: false,
         }
@@ -444,7 +446,7 @@ impl<'a> Run<'a> {
         };
         let had_small_pieces = network.is_dropping.load(Relaxed);
         let outcome = self.converse(connection, &mut session, Commit::Now(Term::Lasting));
-        if outcome.is_ok() {
+        if outcome.is_ok() && self.has_had_answers {
             // A later session would only be told the same again.
             self.sessions_given_up = SESSIONS_GIVEN_UP_MAX;
         }
@@ -573,6 +575,7 @@ impl<'a> Run<'a> {
                 let has_downloaded = piece_bytes >= LARGE_REPLY_BYTES && session.fetch().is_none();
                 let is_answered = only_asks && self.sessions_given_up < SESSIONS_GIVEN_UP_MAX;
                 self.has_advanced |= has_uploaded || has_downloaded || is_answered;
+                self.has_had_answers |= only_asks && !reply.catching_up;
                 if has_downloaded {
                     self.remnant_bytes = 0;
                 }

@@ -18,8 +18,8 @@ pub(super) struct Outbox {
     pub saved: u64,
     pub writers: u64,
     pub forks: u64,
-    /// The runs of writes in doubt, in order: above one count of `saved`, up to another. The last
-    /// may be empty. It ends where `saved` stood when the device last learned of any.
+    /// The runs of writes in doubt, in order: above one count of `saved`, up to another. An empty
+    /// one follows them, until the application has discarded them.
     doubts: Vec<(u64, u64)>,
     /// They can be many, so they are stored apart from the record, which each write rewrites.
     #[serde(skip)]
@@ -72,6 +72,7 @@ impl Outbox {
 
     /// Every ledger has gone back to a backup, perhaps to before it was sealed.
     pub fn note_restoration(&mut self) {
+        let has_open_doubts = self.has_open_doubts();
         for stream in &mut self.streams {
             stream.note_loss();
             self.gaps.note_loss(stream);
@@ -83,6 +84,9 @@ impl Outbox {
             stream.is_sealed = false;
         }
         self.doubts.retain(|(after, last)| after < last);
+        if has_open_doubts && !self.doubts.is_empty() {
+            self.doubts.push((self.saved, self.saved));
+        }
     }
 
     /// Takes in the receipt for the updates of stream `nonce` above `base`, up to `end`, and the
@@ -305,9 +309,14 @@ impl Outbox {
         overlaps.fold(0, u64::saturating_add)
     }
 
-    /// Whether some writes are in doubt, and `write` was made before the device learned of that.
-    pub fn precedes_doubt(&self, WriteId(count): WriteId) -> bool {
-        self.doubts.last().is_some_and(|&(_, learned_at)| count <= learned_at)
+    /// Whether some writes are in doubt, and not yet discarded.
+    pub fn has_open_doubts(&self) -> bool {
+        self.doubts.last().is_some_and(|(after, last)| after == last)
+    }
+
+    /// The writes that are in doubt now stay so, but keep no sync from being safe.
+    pub fn discard_doubts(&mut self) {
+        self.doubts.pop_if(|(after, last)| after == last);
     }
 
     /// The stream that has `write`, unless that has been swept.

@@ -54,6 +54,12 @@ pub struct Session {
     before: Option<Stream>,
     /// The edge could not serve some download, as it has an earlier version or fewer edits.
     is_edge_behind: bool,
+    /// The last reply with pieces came from an edge that could not tell that it is current.
+    may_be_stale: bool,
+    /// Some download has ended with such a reply.
+    has_stale_list: bool,
+    /// A request without downloads has left updates unsafe, so no edge has weighed them against the lists.
+    has_unweighed: bool,
     suspended: Option<RelationId>,
     /// A ledger in which some write is not safe, and which has lost all its disks.
     short_ledger: Option<LedgerId>,
@@ -126,8 +132,7 @@ pub struct Exchange {
 /// How a sync ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Outcome {
-    /// Every write made before it began is safe. Once some are found in doubt, no sync is safe until
-    /// the device has written again, and `safe` then speaks of the writes since.
+    /// Every write made before it began is safe, or has been [discarded](Device::discard).
     pub safe: bool,
     /// Every write made before it began is safe, in doubt or declined, so another attempt here would gain nothing.
     pub settled: bool,
@@ -222,6 +227,7 @@ impl Session {
             Ok(_) | Err(DownloadError::Stale) => return Ok(()),
             Err(error) => return Err(error.into()),
         }
+        self.has_stale_list |= self.may_be_stale;
         self.downloads.retain(|&other| other != relation);
         Ok(())
     }
@@ -248,6 +254,9 @@ impl Device {
             subscription_mark: self.record.subscription_mark,
             only_uploads: false,
             is_edge_behind: false,
+            may_be_stale: false,
+            has_stale_list: false,
+            has_unweighed: false,
             suspended: None,
             short_ledger: None,
             coverage: Coverage::Whole,
@@ -509,6 +518,7 @@ impl Device {
         let sent = (&exchange.request, &exchange.extents[..]);
         let received = self.receive_receipts(disk, &mut session.deliveries, sent, reply)?;
         session.has_unshown |= received.has_unshown;
+        session.has_unweighed |= received.has_unsafe && reply.pieces.is_empty();
         session.short_ledger = received.short_ledger.or(session.short_ledger);
         session.note_run(&exchange.request, reply, self.unreflected.is_empty());
         if session.only_uploads {
@@ -541,8 +551,6 @@ impl Device {
         }
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
         if self.question(session).is_some() {
-            // The outcome goes by the last reply, which will not be the one that brought the lists.
-            session.is_edge_behind |= reply.may_be_stale;
             return Ok(reply.catching_up);
         }
         if session.deliveries.is_empty() && session.downloads.is_empty() && !reply.catching_up {
@@ -666,6 +674,7 @@ impl Device {
             carried::receive(disk, &reply.relay);
             session.suspended = reply.suspended.or(session.suspended);
             session.coverage = reply.relay.coverage.clone();
+            session.may_be_stale = reply.may_be_stale;
             self.take_offer(disk, session, exchange, &reply.relay);
             session.edit_pages =
                 if reply.relay.has_more { session.edit_pages.saturating_add(1) } else { 0 };
@@ -714,7 +723,7 @@ impl Device {
         };
         record.homing.observe(now_ms, &reply.homes, folding);
         let settled = record.outbox.is_settled_through(session.goal);
-        let safe = settled && !record.outbox.precedes_doubt(session.goal);
+        let safe = settled && !record.outbox.has_open_doubts();
         let (waiting, refused) = (record.outbox.gaps().waiting().len(), record.outbox.refused());
         let safe = safe && waiting + refused == 0;
         // An edge that lacks the device's version says nothing of what the others would take.
@@ -723,7 +732,9 @@ impl Device {
         let is_in_doubt =
             matches!(session.checking, Checking::Undecided) || self.losses.is_resetting();
         let is_served = session.downloads.is_empty() && !session.is_edge_behind && !is_in_doubt;
-        let is_served = is_served && !session.only_uploads && !reply.may_be_stale;
+        let may_be_stale =
+            reply.may_be_stale || session.has_stale_list || session.has_unweighed && !settled;
+        let is_served = is_served && !session.only_uploads && !may_be_stale;
         let (current, denied) = (is_served && !is_denied && is_readable, is_served && is_denied);
         if is_served {
             self.unreflected.clear();

@@ -78,9 +78,15 @@ impl Device {
         Ok(found)
     }
 
-    /// Lets go of a write that is refused or waiting. It is never sent again.
+    /// Lets go of a write that is refused or waiting. It is never sent again. Given one that is in
+    /// doubt, it lets go of all those.
     pub fn discard(&mut self, disk: &mut dyn Storage, write: WriteId) -> Result<(), DeviceError> {
         match self.holdup(write) {
+            Holdup::Pending if self.record.outbox.is_in_doubt(write) => {
+                self.record.outbox.discard_doubts();
+                self.conclude(disk);
+                return Ok(());
+            }
             Holdup::Pending => return Err(DeviceError::NotDeclined),
             // The device's own numbers still have it, so the next sync must check them.
             Holdup::Waiting => {

@@ -66,6 +66,8 @@ pub(super) struct Extent {
 pub(super) struct Received {
     /// They may have made updates safe that their edge does not show.
     pub has_unshown: bool,
+    /// The edge has taken updates that it could not make safe.
+    pub has_unsafe: bool,
     /// A ledger that has lost all its disks.
     pub short_ledger: Option<LedgerId>,
 }
@@ -278,6 +280,7 @@ impl Device {
             // The edge shows only what this session has sent it, and only once a keeper has answered.
             received.has_unshown |= receipt.standing.is_none_or(|it| end < it.folded.last);
             received.has_unshown |= !declined.is_empty();
+            received.has_unsafe |= !receipt.safe && declined.is_empty() && !sent.is_empty();
             let declined_for = |is_final| {
                 let runs =
                     declined.iter().filter(|it| is_settled(it, stream, receipt, reply) == is_final);

@@ -75,6 +75,16 @@ pub(super) enum Reflection {
     Published,
 }
 
+/// How far a batch has come towards the counts that devices are sent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Visibility {
+    /// No keeper has answered for it, or a total whose writes its keeper lacks may hide it.
+    Uncounted,
+    /// It is counted, but only this disk has it.
+    Withheld,
+    Shown,
+}
+
 impl Delivery {
     pub fn start(
         batch: Batch,
@@ -187,6 +197,21 @@ impl Delivery {
     /// Whether it is for a ledger of which no keeper has answered.
     pub fn is_unanswered(&self, ledgers: &Ledgers) -> bool {
         !ledgers.speaks_for(self.id.ledger) && self.answer.is_none()
+    }
+
+    /// Whether the counts that devices are sent have this batch.
+    pub fn visibility(&self, ledgers: &Ledgers) -> Visibility {
+        let is_counted = match ledgers.speaks_for(self.id.ledger) {
+            true => !ledgers.may_have_lost_past(self.id.ledger) && !ledgers.may_be_hidden(self.id),
+            false => {
+                self.answer.is_some() && !self.is_held_back && ledgers.can_count(self.id.ledger)
+            }
+        };
+        match is_counted {
+            true if ledgers.withholds(self.id) => Visibility::Withheld,
+            true => Visibility::Shown,
+            false => Visibility::Uncounted,
+        }
     }
 
     /// Whether it is safe, and devices are sent all that it has added here.

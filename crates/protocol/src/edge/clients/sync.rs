@@ -13,7 +13,7 @@ use super::{
     basis,
     check::OpenCheck,
     debts::{Account, AccountId, Debts},
-    delivery::{Delivery, Reflection},
+    delivery::{Delivery, Reflection, Visibility},
     lookup::Lookup,
     pace::{Pace, Price, excess_ms},
 };
@@ -342,28 +342,30 @@ impl OpenSync {
         reply.encode(pieces)
     }
 
-    /// Whether its lists may change once a keeper counts the device's own updates. No total here has a
-    /// batch that no keeper has answered for, and none that devices are sent has one that is not safe.
+    /// Whether its lists may change once they show the device's own updates, of all its writers together.
     /// Other devices are not told so, or one could deny them all.
     fn has_uncounted_news(&self, state: &State, io: &mut Io) -> bool {
         let State { ledgers, edits, amendments, .. } = state;
+        let least = self.deliveries.iter().map(|it| it.visibility(ledgers)).min();
+        if self.downloads.is_empty() || least.is_none_or(|it| it == Visibility::Shown) {
+            return false;
+        }
+        let unshown =
+            self.deliveries.iter().filter(|it| it.visibility(ledgers) < Visibility::Shown);
+        let writers = unshown.map(|it| (it.id.ledger, it.id.writer)).collect();
+        let Some(sums) = ledgers.held_sums(&writers, io.disk) else { return true };
+        // The device's own number is exact for a key that nobody else has written.
+        let is_exact = |cell: &Cell| {
+            least == Some(Visibility::Withheld)
+                && edits.safe.replica().level(cell.tally, &cell.key) == Default::default()
+        };
         self.downloads.iter().any(|&download::Request { relation, .. }| {
             let in_slice = LazyCell::new(|| edits.safe.slice_reads(relation, &self.claims));
             let is_whole = !amendments.safe_version.app.is_sliced(relation);
-            let is_changed_by = |cell: &Cell, amount| {
+            sums.iter().any(|(cell, &amount)| {
                 edits.safe.is_sensitive(relation, cell, amount)
                     && (is_whole || in_slice(cell.tally, &cell.key))
-            };
-            // The device's own number is exact for a key that nobody else has written.
-            let is_misjudged = |cell: &Cell, amount| {
-                is_changed_by(cell, amount)
-                    && edits.safe.replica().level(cell.tally, &cell.key) != Default::default()
-            };
-            self.deliveries.iter().any(|it| match it.is_unanswered(ledgers) {
-                true => ledgers.may_change(it.id, is_changed_by, io.disk),
-                false => {
-                    ledgers.withholds(it.id) && ledgers.may_change(it.id, is_misjudged, io.disk)
-                }
+                    && !is_exact(cell)
             })
         })
     }

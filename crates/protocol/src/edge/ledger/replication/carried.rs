@@ -4,7 +4,7 @@
 //! a clone has had other updates counted under its stamps. An add that this edge has saved over HTTP
 //! shows [all the same](crate::edge::own_adds), and its batch is then *overlaid*.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     Cell, LedgerId, OpenError, Storage, WriterId,
@@ -98,32 +98,33 @@ impl Ledgers {
         self.books.values().all(Book::is_publishing)
     }
 
-    /// Whether the updates that this edge holds of a writer may change a list. `is_changed_by` says
-    /// that of their sum for one cell.
-    pub fn may_change(
+    /// What the updates that this edge holds of `writers` come to in each cell. `None` if they are too many to read.
+    pub fn held_sums(
         &self,
-        BatchId { ledger, writer, .. }: BatchId,
-        is_changed_by: impl Fn(&Cell, u64) -> bool,
+        writers: &BTreeSet<(LedgerId, WriterId)>,
         disk: &mut dyn Storage,
-    ) -> bool {
-        if self.pending.of_writer(ledger, writer).nth(WEIGHED_MAX).is_some() {
-            return true;
-        }
-        let (mut sums, mut summed_up_to) = (BTreeMap::<Cell, u64>::new(), 0_u64);
-        for (id, _) in self.pending.of_writer(ledger, writer) {
-            // A device that has lost a reply sends a longer batch over the same updates.
-            let first = summed_up_to.saturating_sub(id.after) as usize;
-            summed_up_to = summed_up_to.max(id.last);
-            let Some((_, updates)) = PendingLog::load_updates(id, disk) else { continue };
-            let mut amounts = vec![0_u64; updates.cells().len()];
-            updates.each(first.min(updates.len())..updates.len(), |at, amount| {
-                amounts[at] = amounts[at].saturating_add(amount);
-            });
-            for (cell, amount) in updates.cells().iter().zip(amounts) {
-                let sum = sums.entry(cell).or_default();
-                *sum = sum.saturating_add(amount);
+    ) -> Option<BTreeMap<Cell, u64>> {
+        let mut sums = BTreeMap::<Cell, u64>::new();
+        for &(ledger, writer) in writers {
+            if self.pending.of_writer(ledger, writer).nth(WEIGHED_MAX).is_some() {
+                return None;
+            }
+            let mut summed_up_to = 0_u64;
+            for (id, _) in self.pending.of_writer(ledger, writer) {
+                // A device that has lost a reply sends a longer batch over the same updates.
+                let first = summed_up_to.saturating_sub(id.after) as usize;
+                summed_up_to = summed_up_to.max(id.last);
+                let Some((_, updates)) = PendingLog::load_updates(id, disk) else { continue };
+                let mut amounts = vec![0_u64; updates.cells().len()];
+                updates.each(first.min(updates.len())..updates.len(), |at, amount| {
+                    amounts[at] = amounts[at].saturating_add(amount);
+                });
+                for (cell, amount) in updates.cells().iter().zip(amounts) {
+                    let sum = sums.entry(cell).or_default();
+                    *sum = sum.saturating_add(amount);
+                }
             }
         }
-        sums.iter().any(|(cell, &sum)| is_changed_by(cell, sum))
+        Some(sums)
     }
 }

@@ -98,7 +98,7 @@ impl Ledgers {
         let is_withheld = batches.iter().any(|&id| self.withholds(id));
         let Some(book) = self.books.get_mut(&ledger).filter(|_| !is_withheld) else { return false };
         book.show(slots, tree);
-        book.is_publishing() && batches.iter().all(|id| book.has_counted(id.writer, id.run()))
+        book.may_fold() && batches.iter().all(|id| book.has_counted(id.writer, id.run()))
     }
 
     /// Raises the tree at `slots` to all that is safe.
