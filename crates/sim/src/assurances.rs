@@ -24,7 +24,7 @@ use super::{
 };
 
 /// While nothing fails, a list reflects everything older than this.
-const FRESH_MS: u64 = 5000;
+pub(super) const FRESH_MS: u64 = 5000;
 /// An edge with a full disk has heard its mates by then: two rounds of hellos, and their way.
 const NOTICE_MS: u64 = 2500;
 

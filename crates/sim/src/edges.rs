@@ -13,6 +13,7 @@ use super::{
     add,
     assurances::{Debt, SafeEdit},
     copies::Contents,
+    currency::Shown,
     dice::Source,
     disk::{CommitError, Disk},
     mix::Mix,
@@ -82,6 +83,7 @@ pub(super) struct Process {
     pub edge: Edge,
     /// In memory, so a restart loses them.
     pub packs: Packs,
+    pub shown: Shown,
     inbox: Vec<Event>,
     /// When each open request was taken.
     open: BTreeMap<RequestId, Millis>,
@@ -232,6 +234,7 @@ impl World {
             if disk.is_full && !disk.is_rotten() {
                 outputs.into_iter().try_for_each(|output| self.release(id, output))?;
                 self.wake(id, PROBE_MS);
+                self.check_currency(id, clock)?;
                 return self.check_knows_it_is_behind(id);
             }
             (process.is_frozen, *thawed_at) = (false, now);
@@ -263,6 +266,7 @@ impl World {
                     self.note_left_out(id);
                 }
                 self.note_edges_charter(id)?;
+                self.check_currency(id, clock)?;
                 outputs.into_iter().try_for_each(|output| self.release(id, output))?;
                 match &self.node(id).process {
                     Some(process) if !dies => {
@@ -346,6 +350,7 @@ impl World {
                 let process = Process {
                     edge,
                     packs: Packs::new(),
+                    shown: Shown::default(),
                     inbox,
                     open,
                     wrote,
@@ -427,7 +432,16 @@ impl World {
         self.note_left_out(id);
         self.check_shows_only_what_has_spread(id, &reading)
             .with_context(|| format!("edge {id}"))?;
+        let now = self.now;
         let node = self.node(id);
+        if let Some(process) = &mut node.process {
+            let mut shared = reading.clone();
+            // What it shows only to its own readers is sent to no edge.
+            if process.edge.shows_adds_of_its_own() {
+                shared.levels.clear();
+            }
+            process.shown.note(shared, now);
+        }
         node.reading.advance(reading).with_context(|| format!("edge {id}"))?;
         if let Some(process) = node.process.as_ref().filter(|_| node.is_damaged || !node.was_whole)
         {

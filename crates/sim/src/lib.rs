@@ -8,6 +8,7 @@ mod aims;
 mod assurances;
 mod changes;
 mod copies;
+mod currency;
 mod days;
 mod dice;
 mod digest;

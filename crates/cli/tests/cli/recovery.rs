@@ -184,6 +184,7 @@ fn a_sealed_ledger_keeps_its_totals_releases_its_phones_and_reports_what_they_he
         assert!(!report.safe, "{report:?}");
         report.attempts == 1
     });
+    holder.discard(&held[..1]).unwrap();
     drain(&idler);
     for phone in [&holder, &idler] {
         phone.add("impressions", 7, 1).unwrap();

@@ -162,6 +162,7 @@ fn damage_to_writes_is_reported_once_and_those_before_it_are_delivered() {
     assert!(error.to_string().contains("keep the folder"), "{error}");
     let phone = cluster.phone("a");
     assert_eq!(phone.status().unwrap().in_doubt, 1);
+    phone.discard(&[driftwood::WriteId(phone.status().unwrap().saved)]).unwrap();
     play(&phone, 2);
     assert!(phone.sync().unwrap().safe);
     cluster.assert_count(130);
@@ -463,6 +464,7 @@ fn writes_behind_damaged_ones_are_in_doubt_and_are_still_counted_once() {
         assert!(matches!(opened, Err(Error::WritesLost)));
         let (phone, reader) = (cluster.phone("a"), cluster.phone("b"));
         assert_eq!(phone.status().unwrap().in_doubt, 202);
+        phone.discard(&[driftwood::WriteId(phone.status().unwrap().saved)]).unwrap();
         play(&phone, 1);
         let count = before as i64 + 75;
         eventually(|| {

@@ -47,7 +47,7 @@ impl Committed<'_> {
 
     /// Whether the rows have all that is five seconds old, as far as the edge can tell.
     pub fn is_current(&self) -> bool {
-        !self.is_stale() && !self.edge.may_be_stale(self.now)
+        !self.is_stale() && self.edge.is_current(self.now)
     }
 
     /// [`Self::is_stale`], but an error if it is and the reader did not allow that.

@@ -56,6 +56,9 @@ const GROUP_LIMIT: Duration = Duration::from_millis(20);
 /// About 10 ms of work, so that syncs and writes go on while a large view is indexed.
 const INDEXED_ROWS_PER_TURN: usize = 4096;
 
+/// The core dates what its peers have, and that may be from before this process.
+const CLOCK_START_MS: Millis = 60_000;
+
 /// The core, and all that surrounds it on its thread.
 pub(crate) struct Driver {
     edge: Edge,
@@ -139,6 +142,8 @@ impl Driver {
             let sync_arrivals = self.take_requests();
             self.shell.found_if_allowed(&mut self.edge);
             tell_date(&mut self.edge);
+            // The flush may take the edge to have caught up, with writes whose commit then fails.
+            let so_far = self.edge.outage().clone();
             let outputs = self.edge.flush(self.shell.now(), &mut self.shell.disk);
             // An edge that is catching up is in doubt anyway, and need not pay for a witness that
             // outlives a reboot. One that has a founding to use must not seem to have lost a disk.
@@ -158,7 +163,6 @@ impl Driver {
                     self.shell.release(outputs);
                 }
                 Err(error) => {
-                    let so_far = self.edge.outage().clone();
                     drop(self.edge);
                     // The next core will not know these, and the disk may be full.
                     self.shell.packs.clear();
@@ -317,7 +321,7 @@ fn tell_date(edge: &mut Edge) {
 
 impl Shell {
     fn now(&self) -> Millis {
-        self.started.elapsed().as_millis() as Millis
+        CLOCK_START_MS + self.started.elapsed().as_millis() as Millis
     }
 
     /// Tells the [`Intake`] how long each sync of this turn has waited for anything but the disk.

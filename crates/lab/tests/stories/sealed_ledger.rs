@@ -20,13 +20,17 @@ fn lose_and_seal(scene: &mut Scene) {
     scene.driftwood("ledger seal 0 --timeout 90").unwrap();
 }
 
-/// Syncs until the phone's updates are safe or in doubt, and says whether they are safe.
+/// Syncs until the phone's updates are safe or in doubt, and says whether they are safe. It discards those in doubt.
 fn settle(phone: &mut Phone, edge: Edge) -> bool {
     let sync = || (phone.sync(edge), phone.device.status().unwrap());
     let (report, _) = until(sync, |(report, status)| report.safe || status.in_doubt > 0);
     // An update that is in doubt at first may still be found to be counted.
     let mut is_safe = report.safe;
     for_a_while(|| is_safe |= phone.sync(edge).safe);
+    let writes = (1..=phone.device.status().unwrap().saved).map(driftwood::WriteId);
+    let in_doubt =
+        writes.filter(|&it| phone.device.stage(it).unwrap() == driftwood::Stage::InDoubt);
+    phone.device.discard(&Vec::from_iter(in_doubt)).unwrap();
     is_safe
 }
 

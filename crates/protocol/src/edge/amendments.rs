@@ -386,6 +386,7 @@ impl Edge {
         state.roll_call.set_charter(&charter, io.disk);
         state.quorum.set_members(&self.neighbours);
         self.reports = Reports::default();
+        self.currency.begin_era();
         // So a retired edge stops only once two keepers have the layout that lets it.
         self.recipients = Recipients::default();
         self.catch_up.begin_again();
@@ -439,7 +440,14 @@ impl Edge {
                 if hello.hears_you && self.state.amendments.foreign != Some(hello.charter_digest) {
                     self.catch_up.note_reachable();
                 }
-                self.state.amendments.on_digest(from, hello.charter_digest, io)
+                let (amendments, digest) = (&mut self.state.amendments, hello.charter_digest);
+                let is_behind = amendments.on_digest(from, digest, io);
+                if !is_behind
+                    && ![amendments.foreign, amendments.unreadable].contains(&Some(digest))
+                {
+                    self.currency.note_hello(from, hello);
+                }
+                is_behind
             }
             _ => io.links.may_tell_era(from, now),
         };

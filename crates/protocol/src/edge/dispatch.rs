@@ -136,6 +136,9 @@ impl Edge {
         if is_retired && !self.screen(from, &message) {
             return Ok(());
         }
+        if let Message::Hello(hello) = &message {
+            self.weigh_hello(from, hello, now);
+        }
         self.catch_up.gathered.set_disks(self.state.roll_call.disks());
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
         let State { amendments, edits, ledgers, tree, own_adds, roll_call, quorum, .. } =
@@ -154,7 +157,9 @@ impl Edge {
         match message {
             Message::Hello(hello) => {
                 let is_first = io.links.hear_hello(from, &hello, now);
-                self.lag.note_hello(hello.progress, now);
+                if is_first || !hello.hears_you {
+                    tree.owe_levels(from);
+                }
                 // A mate that does not hear this edge is half cut off, unless this edge is only slow.
                 let is_linked = hello.hears_you || io.links.patience_ms() > 0;
                 let age_ms = if is_linked { hello.backlog_age_ms } else { 0 };

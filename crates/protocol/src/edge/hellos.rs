@@ -35,6 +35,7 @@ impl Edge {
             backlog_age_ms: self.state.ledgers.backlog_age_ms(to, &self.links, now),
             date_votes: self.clocks.report(now),
             is_backlogged: self.lag.lacks_old_writes(now),
+            lead: Some(self.lead_over(to, now)),
         };
         self.links.send(to, Message::Hello(hello), now);
     }

@@ -2,6 +2,7 @@
 //!
 //! Silence is never evidence, so an edge that is cut off serves what it has. A write that is announced
 //! and does not come may be held up by its sender or by the link, so it only takes away "current".
+//! To see no sign of lateness is not enough to be [current](super::currency).
 //!
 //! Invariant: only this edge's own delay sends clients elsewhere, and that ends within seconds.
 
@@ -30,15 +31,7 @@ const BACKLOG_GAP_MS: u64 = 300;
 /// time, so that a pause of this process proves nothing about the others.
 const SILENT_ROUNDS: u32 = 3;
 
-/// After a start, an edge that is not cut off has had a hello within this time.
-const GREETING_MS: u64 = 1200;
-
 pub(super) struct Lag {
-    /// Until when it waits for its first hello.
-    greeting_until: Millis,
-    /// How far the first edge to say hello had come, and until when it may take to come as far.
-    start_target: Option<(Progress, Millis)>,
-    is_greeted: bool,
     /// The longest delay in this round.
     round_delay_ms: Millis,
     /// When the delay began that `behind_until` is for.
@@ -80,9 +73,6 @@ impl Lag {
     pub fn new(now: Millis) -> Self {
         let (silent_rounds, announced) = (SILENT_ROUNDS, BTreeMap::new());
         Self {
-            greeting_until: now + GREETING_MS,
-            start_target: None,
-            is_greeted: false,
             round_delay_ms: 0,
             late_since: now,
             behind_until: 0,
@@ -160,18 +150,6 @@ impl Lag {
                 self.announced.insert(from, announced);
             }
         }
-    }
-
-    pub fn note_hello(&mut self, theirs: Progress, now: Millis) {
-        if !std::mem::replace(&mut self.is_greeted, true) && now < self.wary_until {
-            self.start_target = Some((theirs, now + RECOVERY_MS));
-        }
-    }
-
-    /// Whether it has only just started, and may still lack what happened while it was down.
-    pub fn is_starting(&mut self, mine: impl FnOnce() -> Progress, now: Millis) -> bool {
-        self.start_target.take_if(|&mut (due, until)| until <= now || mine().has_reached(due));
-        self.start_target.is_some() || !self.is_greeted && now < self.greeting_until
     }
 
     /// Since when it has been running late, or has lacked writes that a peer still offers.

@@ -9,6 +9,7 @@ use driftwood_wire::Features;
 use super::{
     catch_up::Credit,
     clients::{GrowthMessage, LookupMessage},
+    currency::Lead,
     disk_incarnations::DiskIncarnations,
     edits::{DeferredStamp, Holdings, Missing, Page},
     gather::Gathered,
@@ -225,6 +226,7 @@ pub(super) struct Hello {
     pub backlog_age_ms: u64,
     /// The sender [lacks old writes](super::lag), so others should report its totals.
     pub is_backlogged: bool,
+    pub lead: Option<Lead>,
     pub date_votes: Vec<super::days::DateVotes>,
 }
 

@@ -7,6 +7,7 @@
 mod amendments;
 mod catch_up;
 mod clients;
+mod currency;
 mod days;
 mod disk_incarnations;
 mod dispatch;
@@ -45,6 +46,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use amendments::Amendments;
 use catch_up::CatchUp;
 use clients::Clients;
+use currency::Currency;
 use driftwood_flow::{
     App, Changes, Claims, Definition, Key, LargeJoin, RelationId, Replica, SliceWatch,
 };
@@ -100,6 +102,7 @@ pub struct Edge {
     catch_up: CatchUp,
     early: Early,
     lag: Lag,
+    currency: Currency,
     outage: Outage,
     orphan_watch: OrphanWatch,
     clients: Clients,
@@ -218,6 +221,7 @@ impl Edge {
             catch_up: CatchUp::default(),
             early: Early::default(),
             lag: Lag::new(now),
+            currency: Currency::default(),
             outage: Outage::default(),
             orphan_watch: OrphanWatch::default(),
             clients: Clients::open(disk, now)?,

@@ -128,7 +128,10 @@ impl Edge {
                 }
                 (due.edits, due.totals) =
                     (due.edits.min(theirs.edits), due.totals.min(theirs.totals));
-                self.outage.heard_at.insert(peer, now);
+                // Nor can one that does not hear this edge be asked for it.
+                if hello.hears_you {
+                    self.outage.heard_at.insert(peer, now);
+                }
             }
             return;
         }

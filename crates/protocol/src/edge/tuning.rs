@@ -56,6 +56,8 @@ impl Default for Tuning {
 pub(super) const ROUND_MS: u64 = 800;
 /// Silence after which a peer counts as unreachable: three lost hellos.
 pub(super) const SILENCE_MS: u64 = 3200;
+/// What is current must reflect all that is five seconds old.
+pub(super) const AGE_MAX_MS: u64 = 4800;
 /// The longest that a total waits to be shown, if nobody is waiting for it.
 pub(super) const SHOW_MS: u64 = ROUND_MS;
 /// After which an unanswered message counts as lost.

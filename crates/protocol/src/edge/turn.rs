@@ -3,7 +3,6 @@
 use super::{
     Counts, Edge, Io, Links, Millis, Output, State,
     clients::Freshness,
-    outage::Progress,
     tree::Step,
     tuning::{POLL_MS, SILENCE_MS},
 };
@@ -66,16 +65,12 @@ impl Edge {
         self.lag.is_running_late(now) && self.lacks_old_writes(now)
     }
 
-    /// Whether what it shows may lack writes that are five seconds old, here or beyond a slow edge.
-    pub fn may_be_stale(&self, now: Millis) -> bool {
-        let is_too_old = self.reports.ages.is_too_old(&self.state.tree.shape, now);
-        is_too_old && !self.is_cut_off(now) || self.lag.is_behind(now)
-    }
-
     /// Greets its neighbours, and acts on what it knows of its own place in the cluster.
     fn keep_membership(&mut self, &mut Turn { now, ref mut disk, is_new_round }: &mut Turn) {
         if is_new_round {
-            self.links.on_round(self.lag.note_round(), now);
+            let delay_ms = self.lag.note_round();
+            self.links.on_round(delay_ms, now);
+            self.currency.on_round(delay_ms, &self.neighbours, now);
             let io = &mut Io { now, disk: *disk, links: &mut self.links, counts: &mut self.counts };
             let State { edits, amendments, roll_call, ledgers, .. } = &mut self.state;
             // No edge may refuse a write for good while this one may have taken it before a policy came.
@@ -193,6 +188,9 @@ impl Edge {
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let State { ledgers, tree, own_adds, views, edits, roll_call, .. } = &mut self.state;
         own_adds.release_levels(ledgers, tree, io.disk);
+        if self.currency.poll(edits.safe.catalog().seen(), io.now) {
+            views.refresh();
+        }
         let changed = views.step(edits, ledgers, tree, io.now);
         // A total may have hidden some of a device's updates. A new epoch has it check its numbers again.
         let has_hidden = ledgers.take_has_hidden();
@@ -210,7 +208,9 @@ impl Edge {
         let State { ledgers, tree, edits, .. } = &mut self.state;
         self.reports.poll(tree, now);
         self.lag.poll(edits.seen(), io.links, now);
-        self.reports.ages.set_late_since(self.lag.late_since(now));
+        let unproven_since = self.currency.late_since(&self.neighbours, io.links, now);
+        let late_since = self.lag.late_since(now).into_iter().chain(unproven_since).min();
+        self.reports.ages.poll(late_since, &self.neighbours);
         if is_new_round {
             ledgers.send_summaries(&self.neighbours, tree, io);
         }
@@ -220,20 +220,14 @@ impl Edge {
     /// Answers the requests that are ready, or out of time.
     fn reply(&mut self, has_missed_writes: bool, turn: &mut Turn) -> Vec<Output> {
         let (now, is_cut_off) = (turn.now, self.is_cut_off(turn.now));
-        let may_be_stale = self.may_be_stale(now);
+        let may_be_stale = !self.is_current(now);
         let Self { identity, state, neighbours, catch_up, clients, .. } = self;
         let is_behind = has_missed_writes || self.lag.is_running_late(now);
-        let is_starting =
-            !neighbours.members.is_empty() && self.lag.is_starting(|| Progress::of(state), now);
+        let is_starting = may_be_stale && self.currency.is_starting(&self.links, now);
         let hears_no_member = self.opened_at + SILENCE_MS <= now
             && !neighbours.members.iter().any(|&member| self.links.is_heard(member, now));
-        let freshness = Freshness {
-            is_cut_off,
-            hears_no_member,
-            is_behind,
-            is_starting,
-            may_be_stale: is_starting || may_be_stale,
-        };
+        let freshness =
+            Freshness { is_cut_off, hears_no_member, is_behind, is_starting, may_be_stale };
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         clients.answer(freshness, identity, catch_up, state, io)
     }

@@ -99,6 +99,7 @@ fn an_edge_that_was_paused_gives_no_list_until_it_has_what_it_missed() {
     cluster.run(6_000);
 
     cluster.paused.clear();
+    assert!(!phone.sync(&mut cluster, 1).current && phone.ids("ads").is_empty());
     assert!(sync_until_current(&mut phone, &mut cluster, 1) < 4_000);
     assert_eq!(phone.ids("ads"), [2]);
 }
@@ -117,6 +118,32 @@ fn an_edge_that_has_just_started_calls_no_list_current_that_lacks_what_it_missed
     cluster.cut_off.clear();
     sync_until_current(&mut phone, &mut cluster, 1);
     assert_eq!(phone.ids("ads"), [1]);
+}
+
+#[test]
+fn an_edge_whose_start_takes_seconds_is_not_current_before_it_has_heard_its_peers() {
+    let mut cluster = Cluster::new(3);
+    cluster.paused.insert(1);
+    cluster.set_campaign(1, 10);
+    cluster.restart(1);
+    cluster.run(12_000);
+    cluster.paused.clear();
+    cluster.cut_off.insert(1);
+    for _ in 0..40 {
+        cluster.run(50);
+        assert!(!cluster.edge(1).is_current(cluster.now_ms));
+    }
+    cluster.cut_off.clear();
+    let mut phone = Phone::new("a");
+    assert!(sync_until_current(&mut phone, &mut cluster, 1) < 2_000);
+    assert_eq!(phone.ids("ads"), [1]);
+}
+
+#[test]
+fn time_alone_ends_current() {
+    let cluster = Cluster::new(3);
+    assert!(cluster.edge(1).is_current(cluster.now_ms));
+    assert!(!cluster.edge(1).is_current(cluster.now_ms + 5_000));
 }
 
 #[test]

@@ -34,6 +34,9 @@ fn a_clone_is_never_told_safe_of_updates_under_its_originals_stamps() {
         assert_eq!(clone.device.stage(write), Stage::InDoubt);
 
         clone.show(4, 7);
+        assert!(!clone.sync(&mut cluster, seat).safe);
+        clone.device.discard(&mut clone.disk, write).unwrap();
+        clone.restart();
         assert!(clone.sync(&mut cluster, seat).safe);
         assert_eq!([1, 2, 4].map(|campaign| cluster.settled_count(campaign)), [1, 5, 7]);
     }

@@ -188,7 +188,7 @@ fn a_keeper_refuses_reads_while_it_cannot_keep_up_but_not_while_it_is_cut_off() 
     world.mix.capacity = Some(Capacity { bytes_per_s: 40_000, latency_ms: 5 });
     world.network.mend(&routes);
     world.storm_for(6000)?;
-    assert!(world.core(C).may_be_stale(world.now) && world.status(C).is_behind);
+    assert!(!world.core(C).is_current(world.now) && world.status(C).is_behind);
     assert!(!refuses(&world, C), "it refuses because of its links");
 
     world.node(C).turn_ms = 2500;

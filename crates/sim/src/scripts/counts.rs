@@ -65,6 +65,13 @@ impl World {
     /// The level of key 0 that `edge` sends to a new phone.
     pub(super) fn sent_level(&mut self, edge: EdgeId, tally: &str) -> Result<u64> {
         let (level, is_current) = self.send_level(edge, tally)?;
+        // An edge that has just started is current only once it has found its peers silent.
+        let left_ms = (self.node(edge).troubled_until + 2500).saturating_sub(self.now);
+        if !is_current && left_ms > 0 {
+            self.run_for(left_ms)?;
+            assert_eq!(self.send_level(edge, tally)?, (level, true));
+            return Ok(level);
+        }
         assert!(is_current, "its sync was not current");
         Ok(level)
     }
@@ -143,6 +150,11 @@ fn an_ad_stays_capped_at_an_edge_that_is_killed_as_it_says_so() -> Result<()> {
     }
     world.isolate(A);
     world.kill(A);
+    world.run_for(1000)?;
+    world.sync(second, A)?;
+    world.run_for(1000)?;
+    assert!(!world.phones[second].is_syncing && !world.lists_the_ad(second));
+    // By now the edge has found its mates silent.
     world.run_for(1000)?;
     world.sync(second, A)?;
     world.run_for(1000)?;

@@ -144,6 +144,13 @@ impl LoneEdits {
         Some(lone)
     }
 
+    /// Whether an edit that a peer has has waited long behind one that none has.
+    pub fn holds_back_copied(&self) -> bool {
+        let mut old = self.edits.iter().take_while(|it| it.round + PATIENCE_ROUNDS <= self.round);
+        self.uncopied.len() < self.edits.len() && old.any(|it| it.is_copied)
+            || self.backlog.uncopied != *self.backlog.merged.seen()
+    }
+
     fn has_backlog(&self) -> bool {
         self.backlog.stored_bytes > 0
     }

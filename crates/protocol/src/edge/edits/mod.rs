@@ -206,6 +206,11 @@ impl Edits {
         self.is_published(dots) && !self.lone.dots().intersects(dots)
     }
 
+    /// Whether devices are not sent an edit that another edge may have called safe.
+    pub fn withholds_safe_edits(&self) -> bool {
+        self.lone.holds_back_copied()
+    }
+
     /// Rises with each edit that is merged.
     pub fn logged_count(&self) -> u64 {
         self.log.appended_count()

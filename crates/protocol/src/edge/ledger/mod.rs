@@ -264,8 +264,10 @@ impl Ledgers {
         let mut others = homes.clone().chain((0..=u16::MAX).map(LedgerId).filter(is_open));
         // A ledger that is only carried for counts a write at once, and a book that is not yet whole does not.
         let mut carried = [present].into_iter().chain(self.layout.ledgers()).filter(is_open);
-        // A book without its past counts from nothing, under the totals that other edges remember.
-        let is_short = |ledger| self.books.get(&ledger).is_some_and(|it| it.past == Past::Missing);
+        // A book that waits for its past counts from nothing, under the totals that other edges remember.
+        let is_short = |ledger| {
+            self.books.get(&ledger).is_some_and(|it| it.past == Past::Missing && !it.is_destroyed())
+        };
         (homes.clone().find(|&ledger| self.speaks_for(ledger) && !is_short(ledger)))
             .or_else(|| carried.find(|&ledger| self.can_count(ledger) && !self.keeps(ledger)))
             .or(others.next())

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use confirmations::Confirmations;
 pub(super) use confirmations::Written;
 use driftwood_wire::{Features, edge::Feature};
-pub(super) use neighbours::Neighbours;
+pub(super) use neighbours::{Neighbours, Sibling};
 use parcels::Parcels;
 pub(super) use silences::{Silences, Silent};
 pub(super) use window::Places;
@@ -75,6 +75,7 @@ struct Peer {
     features: Features,
     /// The run has followed another, and has not yet echoed the session.
     may_be_dead: bool,
+    heard_at: Millis,
     heard_until: Millis,
     /// As of its last hello.
     is_caught_up: bool,
@@ -213,6 +214,7 @@ impl Links {
         if peer.run.is_some_and(|run| run != envelope.run) {
             peer.window.on_new_session();
         }
+        peer.heard_at = now;
         peer.window.note_received(envelope.places, bytes, now);
         peer.features = envelope.features;
     }
@@ -265,6 +267,10 @@ impl Links {
 
     pub fn is_heard(&self, edge: EdgeId, now: Millis) -> bool {
         self.peers.get(&edge).is_some_and(|peer| now < peer.heard_until)
+    }
+
+    pub fn heard_ago_ms(&self, edge: EdgeId, now: Millis) -> Millis {
+        self.peers.get(&edge).map_or(0, |peer| now.saturating_sub(peer.heard_at))
     }
 
     /// Whether messages have lately passed both ways. Only links with hellos on them can tell.

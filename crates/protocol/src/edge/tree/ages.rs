@@ -14,28 +14,34 @@ use std::collections::BTreeMap;
 
 use super::{Node, Shape};
 use crate::{
-    Millis,
-    edge::{links::Neighbours, tuning::ROUND_MS},
+    EdgeId, Millis,
+    edge::{
+        links::{Neighbours, Sibling},
+        tuning::{AGE_MAX_MS, ROUND_MS},
+    },
 };
-
-/// A list must reflect what is five seconds old.
-const AGE_MAX_MS: Millis = 4800;
 
 #[derive(Default)]
 pub(in crate::edge) struct Ages {
     /// For each sibling node: this edge has been sent its totals as they were at this time.
     reported: BTreeMap<Node, Millis>,
-    /// The same as of the last round, which merged those reports and this edge's own counts.
-    as_of: BTreeMap<Node, Millis>,
+    /// The same as of the last round, which merged those reports and this edge's own counts. `None` if none has come.
+    as_of: BTreeMap<Node, Option<Millis>>,
+    /// The subtrees that are given up, with their edges.
+    given_up: BTreeMap<Node, Vec<EdgeId>>,
     round_at: Millis,
     /// Since when this edge has known that it is running late itself.
     late_since: Option<Millis>,
 }
 
 impl Ages {
-    /// A report has come that leaves no gap.
-    pub fn on_report(&mut self, node: Node, as_of: Millis, now: Millis) {
-        self.reported.entry(node).and_modify(|at| *at = as_of.min(now).max(*at));
+    /// A report has come that leaves no gap. It is as of 0 if its sender cannot tell.
+    pub fn on_report(&mut self, from: EdgeId, node: Node, as_of: Millis, now: Millis) {
+        // A mate that stands in may have given the subtree up too.
+        if as_of > 0 && self.given_up.get(&node).is_none_or(|edges| edges.contains(&from)) {
+            let at = self.reported.entry(node).or_default();
+            *at = as_of.min(now).max(*at);
+        }
     }
 
     pub fn on_round(&mut self, neighbours: &Neighbours, now: Millis) {
@@ -45,17 +51,24 @@ impl Ages {
 
     /// The reports that have come are merged, but perhaps not this edge's own latest counts.
     pub fn on_merged(&mut self, neighbours: &Neighbours, now: Millis) {
-        let as_of = neighbours.siblings.iter().map(|sibling| {
-            let known =
-                self.reported.get(&sibling.node).filter(|_| !neighbours.has_given_up(sibling));
-            (sibling.node, known.copied().unwrap_or(now))
-        });
-        self.as_of = as_of.collect();
-        self.reported.clone_from(&self.as_of);
+        for sibling @ Sibling { node, edges, .. } in &neighbours.siblings {
+            if neighbours.has_given_up(sibling) {
+                self.given_up.entry(*node).or_insert_with(|| edges.clone());
+                self.as_of.insert(*node, Some(now));
+            } else {
+                self.as_of.insert(*node, self.reported.get(node).copied());
+            }
+        }
     }
 
-    pub fn set_late_since(&mut self, late_since: Option<Millis>) {
+    /// Must come in each turn. A subtree that answers again is of unknown age until its report is merged.
+    pub fn poll(&mut self, late_since: Option<Millis>, neighbours: &Neighbours) {
         self.late_since = late_since;
+        for sibling in neighbours.siblings.iter().filter(|it| it.contact.is_some()) {
+            if self.given_up.remove(&sibling.node).is_some() {
+                self.as_of.insert(sibling.node, None);
+            }
+        }
     }
 
     /// The age of the totals at a node that this edge holds.
@@ -63,13 +76,14 @@ impl Ages {
         let is_under =
             |below| std::iter::successors(Some(below), |&it| shape.parent(it)).any(|it| it == node);
         let heard = self.as_of.iter().filter(|&(&it, _)| is_under(it)).map(|(_, &at)| at);
-        now.saturating_sub(heard.chain(self.late_since).fold(self.round_at, Millis::min))
+        let oldest = heard.chain(self.late_since.map(Some)).fold(Some(self.round_at), Option::min);
+        oldest.map_or(Millis::MAX, |at| now.saturating_sub(at))
     }
 
     /// Whether some total may be too old for a current list.
     pub fn is_too_old(&self, shape: &Shape, now: Millis) -> bool {
         // In a taller tree than that of 1,000 edges, totals are older without any fault.
         let most_ms = AGE_MAX_MS.max((Millis::from(shape.root().level()) + 3) * ROUND_MS);
-        self.as_of.values().any(|&at| at + most_ms < now)
+        self.as_of.values().any(|at| at.is_none_or(|at| at + most_ms < now))
     }
 }

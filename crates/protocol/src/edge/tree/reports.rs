@@ -249,7 +249,7 @@ impl Reports {
             && report.after <= *up_to
         {
             *up_to = report.up_to.max(*up_to);
-            self.ages.on_report(report.node, report.as_of, io.now);
+            self.ages.on_report(from, report.node, report.as_of, io.now);
             self.waves.on_report(report.node, report.wave);
             self.waves.count(report.entries.capacity());
         }

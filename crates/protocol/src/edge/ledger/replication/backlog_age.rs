@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use crate::{
-    EdgeId, Millis,
+    EdgeId, LedgerId, Millis,
     edge::{ledger::Ledgers, links::Links},
 };
 
@@ -30,12 +30,36 @@ impl Ledgers {
     /// For at least how long this edge has had a batch that `mate` has not confirmed, or has folded
     /// one without it. It is 0 if there is none.
     pub fn backlog_age_ms(&self, mate: EdgeId, links: &Links, now: Millis) -> Millis {
-        let mut shared = self.books.values().filter(|book| book.mates.contains(&mate));
-        let held = shared.clone().flat_map(|book| self.pending.of_ledger(book.id));
-        let lacked = held.filter(|&id| links.confirmations.holders(id).all(|it| it != mate));
-        let oldest = lacked.filter_map(|id| self.pending.get(id)).map(|it| it.arrival).min();
-        let is_left_out = shared.any(|book| book.behind.contains(&mate));
+        let shared = self.books.values().filter(|book| book.mates.contains(&mate));
+        let oldest = shared.filter_map(|book| self.oldest_lacked(book.id, mate, links)).min();
+        let is_left_out = self.has_folded_without(mate);
         let had_come = |&&(_, arrivals): &&_| is_left_out || oldest.is_some_and(|it| it < arrivals);
         self.arrivals_by_round.0.iter().find(had_come).map_or(0, |&(at, _)| now - at)
+    }
+
+    /// For at most how long, with the batches that it carries for the ledgers of `keeper`.
+    pub fn backlog_age_max_ms(&self, keeper: EdgeId, links: &Links, now: Millis) -> Millis {
+        if self.has_folded_without(keeper) || !links.is_heard(keeper, now) {
+            return Millis::MAX;
+        }
+        let ledgers = self.layout.ledgers_of(keeper);
+        ledgers.filter_map(|it| self.oldest_lacked(it, keeper, links)).min().map_or(0, |oldest| {
+            let before =
+                self.arrivals_by_round.0.iter().rfind(|&&(_, arrivals)| arrivals <= oldest);
+            before.map_or(Millis::MAX, |&(at, _)| now - at)
+        })
+    }
+
+    fn has_folded_without(&self, mate: EdgeId) -> bool {
+        self.books.values().any(|book| book.mates.contains(&mate) && book.behind.contains(&mate))
+    }
+
+    /// The arrival of the oldest batch that `keeper` has not confirmed. A carrier owes it to only one keeper.
+    fn oldest_lacked(&self, ledger: LedgerId, keeper: EdgeId, links: &Links) -> Option<u64> {
+        let is_carried = !self.keeps(ledger);
+        let will_do = |holder| holder == keeper || is_carried && self.is_keeper(holder, ledger);
+        let held = self.pending.of_ledger(ledger);
+        let lacked = held.filter(|&id| !links.confirmations.holders(id).any(will_do));
+        lacked.filter_map(|id| self.pending.get(id)).map(|it| it.arrival).min()
     }
 }

@@ -1,0 +1,188 @@
+//! Whether this edge may call a page or a list *current*.
+//!
+//! It needs evidence about each edge that it is linked to: that it has all which that edge had five
+//! seconds ago, or that it has found the edge silent while it was itself running on time. Hellos give
+//! that evidence. The [ages](super::tree) of reports do the same for the edges further away.
+//!
+//! Invariant: without evidence the answer is no. Evidence ages, so time can end "current", and never brings it back.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use driftwood_lattice::{DotSet, Lattice};
+
+use super::{
+    Edge,
+    lag::DELAY_MAX_MS,
+    links::{Links, Neighbours},
+    message::Hello,
+    tuning::{AGE_MAX_MS, ROUND_MS, SHOW_MS, SILENCE_MS},
+};
+use crate::{EdgeId, Millis};
+
+/// A peer is silent once so many rounds in a row have begun on time, with no hello that hears this edge.
+const SILENT_ROUNDS: u32 = (SILENCE_MS / ROUND_MS) as u32;
+/// An edge that is not cut off has nearly always been answered so long after its start.
+const GREETING_MS: Millis = 1200;
+/// A hello names at most so many runs of edits, which is about 12 KB.
+const NAMED_RUNS_MAX: usize = 1024;
+/// Of each peer, so many hellos wait for their edits. An older one would make nothing current.
+const AWAITED_MAX: usize = 8;
+
+/// What the sender of a hello has, and does not know its receiver to have.
+#[derive(Debug)]
+pub(super) struct Lead {
+    /// Since the sender got the message that the hello acknowledges. That dates the hello on the receiver's clock.
+    pub heard_ago_ms: Millis,
+    /// `None` if they are too many to name.
+    pub edits: Option<DotSet>,
+    /// The receiver has every update to a tally that the sender owes it, and has had for longer than this.
+    pub updates_ms: Millis,
+}
+
+#[derive(Default)]
+pub(super) struct Currency {
+    peers: BTreeMap<EdgeId, Evidence>,
+    /// Its first round since it started, or took up another layout.
+    began_at: Option<Millis>,
+    next_round_at: Millis,
+}
+
+#[derive(Default)]
+struct Evidence {
+    /// This edge has all that the peer had then.
+    as_of: Option<Millis>,
+    /// The same, once these edits have come. Oldest first.
+    awaited: VecDeque<(Millis, DotSet)>,
+    quiet_rounds: u32,
+    /// When it was last found silent, unless it has been heard since.
+    silent_at: Option<Millis>,
+}
+
+impl Edge {
+    /// Whether it can tell that it shows every write that is five seconds old, but for those across a partition.
+    pub fn is_current(&self, now: Millis) -> bool {
+        let is_cut_off = self.links.alive(now).next().is_none();
+        let has_totals = is_cut_off || !self.reports.ages.is_too_old(&self.state.tree.shape, now);
+        has_totals
+            && self.currency.overdue(&self.neighbours, &self.links, now).next().is_none()
+            && !self.lag.is_behind(now)
+            && !self.outage.is_on()
+            && !self.state.edits.withholds_safe_edits()
+    }
+
+    pub(super) fn lead_over(&self, peer: EdgeId, now: Millis) -> Lead {
+        let edits = self.links.confirmations.unconfirmed_edits(peer, self.state.edits.seen());
+        Lead {
+            heard_ago_ms: self.links.heard_ago_ms(peer, now),
+            edits: Some(edits).filter(|it| it.runs().len() <= NAMED_RUNS_MAX),
+            updates_ms: match self.state.tree.owes_levels(peer) {
+                true => Millis::MAX,
+                false => self.state.ledgers.backlog_age_max_ms(peer, &self.links, now),
+            },
+        }
+    }
+
+    /// Takes the evidence in a hello of this era.
+    pub(super) fn weigh_hello(&mut self, from: EdgeId, hello: &Hello, now: Millis) {
+        self.currency.note_hello(from, hello);
+        let Some(sent_after) = self.links.sent_after(from) else { return };
+        // Earlier releases send no lead, and give the age of a backlog to within a round.
+        let (heard_ago_ms, edits, mut updates_ms) = match &hello.lead {
+            Some(lead) => (lead.heard_ago_ms, lead.edits.clone(), lead.updates_ms),
+            None => (0, None, hello.backlog_age_ms.saturating_add(ROUND_MS)),
+        };
+        if updates_ms > 0
+            && hello.totals_digest.is_some()
+            && hello.totals_digest == self.reports.digest(from, &mut self.state.tree, now)
+        {
+            updates_ms = 0;
+        }
+        let has_same_edits = hello.edits_digest == self.state.edits.digest();
+        let edits = has_same_edits.then(DotSet::new).or(edits);
+        let as_of = sent_after.saturating_add(heard_ago_ms).min(now).checked_sub(updates_ms);
+        let awaited = &mut self.currency.peers.entry(from).or_default().awaited;
+        awaited.extend(as_of.zip(edits));
+        if awaited.len() > AWAITED_MAX {
+            awaited.pop_front();
+        }
+    }
+}
+
+impl Currency {
+    /// A peer that does not hear this edge cannot be asked for anything, and stays across a partition.
+    pub fn note_hello(&mut self, from: EdgeId, hello: &Hello) {
+        if hello.hears_you {
+            let evidence = self.peers.entry(from).or_default();
+            (evidence.quiet_rounds, evidence.silent_at) = (0, None);
+        }
+    }
+
+    /// Begins a round. In the last, this edge was at worst `delay_ms` late with something.
+    pub fn on_round(&mut self, delay_ms: Millis, neighbours: &Neighbours, now: Millis) {
+        self.began_at.get_or_insert(now);
+        // A change of the charter begins a round early.
+        if now < self.next_round_at {
+            return;
+        }
+        self.next_round_at = now + ROUND_MS;
+        neighbours.members.iter().for_each(|&member| _ = self.peers.entry(member).or_default());
+        // An edge that runs late may only not have read the hellos yet.
+        for evidence in self.peers.values_mut().filter(|_| delay_ms < DELAY_MAX_MS) {
+            evidence.quiet_rounds = evidence.quiet_rounds.saturating_add(1);
+            evidence.silent_at = (evidence.quiet_rounds >= SILENT_ROUNDS).then_some(now);
+        }
+    }
+
+    pub fn begin_era(&mut self) {
+        self.began_at = None;
+    }
+
+    /// Whether its first evidence may still be on the way, so that it is worth waiting for.
+    pub fn is_starting(&self, links: &Links, now: Millis) -> bool {
+        let wait_ms = if links.alive(now).next().is_some() { SILENCE_MS } else { GREETING_MS };
+        self.began_at.is_none_or(|at| now < at + wait_ms)
+    }
+
+    /// Believes the hellos whose edits are all `published`. Says whether that may make the edge current,
+    /// in which case no count may go on waiting to be shown.
+    pub fn poll(&mut self, published: &DotSet, now: Millis) -> bool {
+        let mut has_caught_up = false;
+        for Evidence { as_of, awaited, .. } in self.peers.values_mut() {
+            if let Some(last) = awaited.iter().rposition(|(_, edits)| published.covers(edits)) {
+                has_caught_up |= !is_recent(*as_of, now + SHOW_MS);
+                *as_of = Some(awaited[last].0).max(*as_of);
+                awaited.drain(..=last);
+            }
+        }
+        has_caught_up
+    }
+
+    /// Since when it may have lacked what some live peer has, if that is too long.
+    pub fn late_since(
+        &self,
+        neighbours: &Neighbours,
+        links: &Links,
+        now: Millis,
+    ) -> Option<Millis> {
+        let overdue = self.overdue(neighbours, links, now).filter(|&it| links.is_alive(it, now));
+        overdue.filter_map(|peer| self.peers.get(&peer)?.as_of).min()
+    }
+
+    /// The edges about which it needs recent evidence, and has none.
+    fn overdue(
+        &self,
+        neighbours: &Neighbours,
+        links: &Links,
+        now: Millis,
+    ) -> impl Iterator<Item = EdgeId> {
+        let contacts = neighbours.siblings.iter().filter_map(|sibling| sibling.contact);
+        let guests = neighbours.guests.iter().copied().filter(move |&it| links.is_alive(it, now));
+        neighbours.members.iter().copied().chain(contacts).chain(guests).filter(move |peer| {
+            !is_recent(self.peers.get(peer).and_then(|it| it.as_of.max(it.silent_at)), now)
+        })
+    }
+}
+
+fn is_recent(at: Option<Millis>, now: Millis) -> bool {
+    at.is_some_and(|at| now <= at + AGE_MAX_MS)
+}
