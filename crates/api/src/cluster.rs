@@ -17,6 +17,8 @@ use crate::{
 
 const DIFFERENCE: &str =
     "the edges differ, as they do while writes spread; they agree within a minute of the last";
+const NOTHING_READ: &str =
+    "this role may read nothing, so there is nothing to compare; GRANT it SELECT";
 
 /// Every edge and ledger. The edges were not all asked at one moment.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -163,10 +165,25 @@ impl ClusterStatus {
         status.notes =
             verdict::notes(&status).into_iter().chain(findings::notes(&status, layout)).collect();
         status.severity = Severity::of(&status, trouble.is_some());
-        status.shortfall = trouble.or_else(|| (!agree).then(|| DIFFERENCE.into()));
+        let disagreement = if status.digests.is_empty() { NOTHING_READ } else { DIFFERENCE };
+        status.shortfall = trouble.or_else(|| (!agree).then(|| disagreement.into()));
         status.ok = status.shortfall.is_none();
         status.summary = verdict::summary(&status);
         status
+    }
+
+    /// The same, as found by the edge in `seat`. If it reaches few others, the fault may be its own.
+    pub fn seen_from(mut self, seat: u16) -> Self {
+        let (reached, count) = (self.statuses().count(), self.edges.len());
+        if let Some(shortfall) =
+            self.shortfall.as_mut().filter(|_| count > 1 && 2 * reached <= count)
+        {
+            *shortfall = format!(
+                "edge {seat} reaches only {reached} of {count} edges, so it may be the one that is cut \
+                 off; see `driftwood status`. If it is not, {shortfall}"
+            );
+        }
+        self
     }
 
     /// What the edges that answered have said.
@@ -205,8 +222,6 @@ impl ClusterStatus {
              `driftwood export --to`, or see why it has stalled"
         } else if webhooks::is_stalled(self) {
             "a webhook's events have waited over 5 minutes, or cannot be recorded; its note says why"
-        } else if self.digests.is_empty() {
-            "this role may read nothing, so there is nothing to compare; GRANT it SELECT"
         } else {
             return None;
         };

@@ -6,7 +6,7 @@ use driftwood_text::counted;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ClusterStatus, export, list, webhooks};
+use crate::{ClusterStatus, export, findings::named, list, webhooks};
 
 /// How much a cluster needs an operator, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -37,7 +37,10 @@ impl Severity {
             Self::Critical
         } else if has_trouble {
             Self::Warning
-        } else if !survey.notes.is_empty() || ledgers().any(|ledger| ledger.is_short()) {
+        } else if !survey.notes.is_empty()
+            || survey.digests.is_empty()
+            || ledgers().any(|ledger| ledger.is_short())
+        {
             Self::Notice
         } else if survey.agree {
             Self::Well
@@ -132,13 +135,11 @@ fn coming_repairs(survey: &ClusterStatus) -> Option<String> {
 }
 
 fn edges_away(survey: &ClusterStatus) -> Option<String> {
-    let away = away(survey);
-    (!away.is_empty()).then(|| {
+    named(away(survey).into_iter().copied()).map(|away| {
         format!(
-            "Edges that are away: {}. They were silent for too long, and their ledgers have gone to \
-             others. Each rejoins by itself when it runs again. If one never will, `driftwood cluster \
-             replace` it, or `driftwood cluster retire --gone`.",
-            list(away)
+            "Away: {away}, whose ledgers have gone to others after too long a silence. \
+             Each rejoins by itself when it runs again. If one never will, `driftwood cluster \
+             replace` it, or `driftwood cluster retire --gone`."
         )
     })
 }

@@ -94,7 +94,7 @@ export class ClusterPage {
  * @param {Trends} trends
  * @returns {EdgeRow[]}
  */
-function edgeRows({ edges }, trends) {
+function edgeRows({ edges, digests }, trends) {
   // When all differ, the others are compared with one of them, which agrees with nobody.
   const alike = edges.filter((edge) => edge.status && !edge.differs_in.length).length;
   const allDiffer = alike === 1 && edges.some((edge) => edge.differs_in.length);
@@ -103,6 +103,7 @@ function edgeRows({ edges }, trends) {
     if (trouble) return { tone: !status || status.disk_error ? "bad" : "warn", text: trouble };
     if ((trends.edges.get(edge)?.lag ?? 0) > LAG_MAX_S) return { tone: "warn", text: "behind" };
     if (differs_in.length) return { tone: "busy", text: `differs in ${differs_in.join(", ")}` };
+    if (!digests.length) return { tone: "good", text: "ready, not compared" };
     return allDiffer ? { tone: "busy", text: "differs" } : { tone: "good", text: "agrees" };
   };
   return edges.map((edge) => ({ ...edge, ...trends.edges.get(edge.edge), ...state(edge) }));

@@ -25,6 +25,7 @@ export class DataPage {
   #found = [];
   /** @type {Map<string, Row> | null} The rows of the answer before, by key. */
   #earlier = null;
+  #lastTookMs = 0;
 
   /**
    * @param {Edge} edge
@@ -36,7 +37,7 @@ export class DataPage {
     this.#relation = relation;
     this.#why = mayAskWhy ? new WhyCard(edge, relation) : null;
     /** @type {Poll<Replies["read"] | Refusal>} */
-    this.poll = new Poll((tookMs) => Math.max(1000, REST_FACTOR * tookMs), (signal, progress) => this.#read(signal, progress));
+    this.poll = new Poll((tookMs) => this.#restMs(tookMs), (signal, progress) => this.#read(signal, progress));
   }
 
   close() {
@@ -46,7 +47,7 @@ export class DataPage {
   view() {
     const { answer, error, ageS } = this.poll;
     const page = answer instanceof Refusal ? null : answer;
-    const { name, kind, columns } = this.#relation;
+    const { name, kind, columns, sliced_by = [] } = this.#relation;
     const number = columns.findLast((column) => column.type === "BIGINT");
     const search = h("input.wide", {
       id: "search",
@@ -54,6 +55,8 @@ export class DataPage {
       "aria-label": "Search",
       placeholder: number ? `Search, or test as in ${number.name} >= 100` : "Search",
       autocapitalize: "off",
+      // A page that is opened again must not inherit the text of the last.
+      key: this,
       onInput: onText((text) => {
         this.#search = text;
         this.#turnTo([null]);
@@ -70,14 +73,27 @@ export class DataPage {
     const turn = (text, starts) =>
       h("button", { id: text.toLowerCase(), disabled: !starts, onClick: () => starts && this.#turnTo(starts) }, text);
     const age = page && ageS > 5 && `, as of ${duration(Math.round(ageS))} ago`;
+    const scope = sliced_by.length ? "for this token" : "in all";
+    const slicing = `each reader gets its own rows, by ${sliced_by.join(", ")} in its token. For another's, give \`driftwood read\` or \`why\` \`--claim\` or \`--subject\``;
+    const slice = sliced_by.length > 0 && h("p.note", { id: "slice" }, sentence(slicing));
     const footer = h(
       "footer",
-      h("span.note", { id: "summary" }, page && `${counted(page.total, "row")} in all`, age, page?.stale && ". This edge is catching up."),
+      h("span.note", { id: "summary" }, page && `${counted(page.total, "row")} ${scope}`, age, page?.stale && ". This edge is catching up."),
       h("", turn("Previous", this.#starts.length > 1 && this.#starts.slice(0, -1)), turn("Next", page?.next ? [...this.#starts, page.next] : false)),
     );
     const rows = h("", { id: "rows" }, this.#table(answer ? (page?.rows ?? []) : this.#found), remark());
-    const list = card([name, h("span.kind", kind.replace("_", " "))], search, rows, footer);
+    const list = card([name, h("span.kind", kind.replace("_", " "))], search, slice, rows, footer);
     return this.#why ? h(".pair", list, this.#why.view()) : list;
+  }
+
+  /**
+   * One slow answer may only mean that the edge had stalled, so it takes two to slow the page.
+   * @param {number} tookMs
+   */
+  #restMs(tookMs) {
+    const costMs = Math.min(tookMs, this.#lastTookMs);
+    this.#lastTookMs = tookMs;
+    return Math.max(1000, REST_FACTOR * costMs);
   }
 
   /** @param {(string | null)[]} starts */

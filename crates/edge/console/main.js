@@ -30,7 +30,8 @@ function follow() {
 
 /** @param {string} pasted */
 function signIn(pasted) {
-  const token = pasted.trim().replace(/^bearer\s+/i, "");
+  const linked = new URLSearchParams(pasted.split("#")[1]).get("token");
+  const token = (linked ?? pasted).trim().replace(/^bearer\s+/i, "");
   const stranger = token.match(/[^\w.~+/=-]/u)?.[0];
   if (stranger) return signOut(`no token has “${stranger}” in it, so this one was cut short or changed; copy it again`);
   if (!token) return signOut("the token is empty");

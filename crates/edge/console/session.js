@@ -33,6 +33,7 @@ export class Session {
   current = null;
   #edge;
   #token;
+  #signOut;
   /** What `destinations` were made for. */
   #rights = "";
   /** It keeps its trends while other pages are open. */
@@ -40,11 +41,12 @@ export class Session {
 
   /**
    * @param {string} token
-   * @param {(reason: string) => void} onUnauthorized
+   * @param {(reason?: string) => void} signOut
    */
-  constructor(token, onUnauthorized) {
+  constructor(token, signOut) {
+    this.#signOut = signOut;
     this.#token = token;
-    this.#edge = new Edge(token, onUnauthorized);
+    this.#edge = new Edge(token, signOut);
     this.#clusterPage = new ClusterPage(this.#edge);
     this.heartbeat = new Poll(() => 1000, (signal) => this.#identify(signal));
     // They must be known before this edge fails.
@@ -76,10 +78,11 @@ export class Session {
   }
 
   /**
-   * Goes on at the same page of another edge's console.
+   * Goes on at the same page of another edge's console. The token moves, so that to sign out there leaves none here.
    * @param {string} url
    */
   moveTo(url) {
+    this.#signOut();
     location.assign(`${url}/console/#${new URLSearchParams({ token: this.#token, page: location.hash.slice(1) })}`);
   }
 

@@ -29,13 +29,15 @@ export class Trends {
     if (time === lastTime) return;
     // The edge that takes the surveys has restarted.
     if (time < lastTime) this.#history = [];
-    const last = this.#history.at(-1);
     const statuses = cluster.edges.flatMap((edge) => edge.status ?? []);
     /** @type {Moment} */
     const now = { time, edits: 0, updates: 0 };
     for (const { progress } of statuses) {
       for (const measure of MEASURES) if (progress[measure] > now[measure]) now[measure] = progress[measure];
     }
+    // A day has closed, and its updates have left the totals.
+    if (this.#history.some((moment) => MEASURES.some((it) => moment[it] > now[it]))) this.#history = [];
+    const last = this.#history.at(-1);
     this.#history = [...this.#history.slice(1 - SURVEYS_KEPT), now];
 
     this.edges = new Map();

@@ -22,7 +22,7 @@ export class WhyCard {
    * @param {Api["RelationSchema"]} view
    */
   constructor(edge, view) {
-    this.#name = view.name;
+    this.#name = view.sliced_by?.length ? `this token's slice of ${view.name}` : view.name;
     this.#columns = view.columns.slice(0, view.key_len);
     this.#texts = this.#columns.map(() => "");
     this.#poll = new Poll(() => 2000, (signal) => edge.call("why", signal, { view: view.name, key: this.#key }));
@@ -31,7 +31,7 @@ export class WhyCard {
   /** @param {Value[]} key Or its first columns. */
   ask(key) {
     this.#key = key;
-    this.#texts = this.#columns.map((_, place) => String(key[place] ?? ""));
+    this.#texts = this.#columns.map((_, place) => (key[place] === null ? "NULL" : String(key[place] ?? "")));
     this.#poll.startAfresh();
     redraw();
   }
@@ -50,7 +50,7 @@ export class WhyCard {
     const onSubmit = (event) => {
       event.preventDefault();
       const given = this.#texts.findLastIndex((text) => text) + 1;
-      this.ask(this.#columns.slice(0, given).map((column, place) => typed(column, this.#texts[place])));
+      this.ask(this.#columns.slice(0, given).map((column, place) => this.#valueAt(column, place)));
     };
     const onClick = () => {
       this.close();
@@ -59,6 +59,16 @@ export class WhyCard {
     const close = this.#key && h("button.quiet", { id: "close", onClick }, "Close");
     const form = h("form", { id: "ask", onSubmit }, fields, h("button.primary", "Why?"));
     return h(this.#key ? "aside.open" : "aside", card("Why is it showing, or not?", close, form, h("", { id: "why" }, this.#answer())));
+  }
+
+  /**
+   * A field that still shows what was last asked means that again, be it NULL or that word.
+   * @param {Api["ColumnSchema"]} column
+   * @param {number} place
+   */
+  #valueAt(column, place) {
+    const text = this.#texts[place];
+    return column.nullable && text.toUpperCase() === "NULL" && this.#key?.[place] !== text ? null : typed(column, text);
   }
 
   #answer() {

@@ -1,7 +1,7 @@
 //! Routes that show how views are derived.
 
 use axum::{Extension, Json, body::Body, extract::State};
-use driftwood_flow::{App, Outline, RelationId};
+use driftwood_flow::{App, Export, Outline, RelationId};
 use driftwood_protocol::{Caller, Refusal};
 
 use super::{
@@ -79,6 +79,10 @@ pub(super) async fn graph(
         let outline = Outline::of(app, app.relations().map(|(id, _)| id));
         let mut graph = Graph::new(app, &outline);
         for (shown, node) in graph.nodes.iter_mut().zip(&outline.nodes) {
+            // No edge holds the rows or the totals of such a tally.
+            if node.relation.is_some_and(|id| app[id].export == Export::Only) {
+                continue;
+            }
             shown.rows = node
                 .relation
                 .map(|id| replica.read(id))

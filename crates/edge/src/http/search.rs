@@ -97,6 +97,12 @@ impl Input<'_> {
                     return null_test(position, op).map(Term::Test);
                 }
             }
+            let mut rest = Input(self.0);
+            rest.take("not");
+            let before_list = rest.0.split_once('(').map(|(before, _)| before.trim());
+            if before_list.is_some_and(|it| it.eq_ignore_ascii_case("in")) {
+                return Err("a search has no IN; search for one value at a time".into());
+            }
             if let Some(keyword) = ["like", "ilike", "between"].iter().find(|it| self.is_at(it)) {
                 return Err(format!(
                     "a search has no {}; use a sign such as >=, or give part of a value by itself",

@@ -53,6 +53,7 @@ type Trouble = Box<dyn Error + Send + Sync>;
 
 /// Asks the other edges, and remembers what they said.
 pub(crate) struct Surveyor {
+    seat: EdgeId,
     keyring: Arc<Keyring>,
     /// By role. Whoever holds the inner lock is taking a survey.
     last: sync::Mutex<HashMap<String, Arc<Mutex<Option<Taken>>>>>,
@@ -99,8 +100,8 @@ pub(super) async fn cluster(
 }
 
 impl Surveyor {
-    pub fn new(keyring: Arc<Keyring>) -> Self {
-        Self { keyring, last: sync::Mutex::default() }
+    pub fn new(seat: EdgeId, keyring: Arc<Keyring>) -> Self {
+        Self { seat, keyring, last: sync::Mutex::default() }
     }
 
     async fn survey(
@@ -132,7 +133,8 @@ impl Surveyor {
         reports.sort_by_key(|report| report.edge);
         let period = Duration::from_secs_f64(reports.len() as f64 / EDGES_PER_S).max(PERIOD_MIN);
         let taken_ms = (began - started).as_millis() as u64;
-        let survey = Survey { taken_ms, cluster: ClusterStatus::new(reports, &charter.layout) };
+        let cluster = ClusterStatus::new(reports, &charter.layout).seen_from(self.seat.0);
+        let survey = Survey { taken_ms, cluster };
         let json = serde_json::to_vec(&survey).expect("a survey is plain data");
         let until = (began + period).max(Instant::now());
         last.insert(Taken { json: json.into(), until, only_for }).json.clone()

@@ -123,7 +123,7 @@ impl Server {
             retry_slots: RetrySlots::new(Instant::now()),
             snapshots: http::Snapshots::of(data.clone()),
             streams: http::Streams::default(),
-            surveyor: Surveyor::new(keyring.clone()),
+            surveyor: Surveyor::new(seat, keyring.clone()),
             network,
             packs: packs.clone(),
             packs_at,

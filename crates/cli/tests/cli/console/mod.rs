@@ -127,3 +127,16 @@ fn a_stored_value_is_never_taken_for_markup() {
     browser.click("nav a[href=\"#data/notes\"]");
     browser.sees("#rows", "<img/src=x>");
 }
+
+#[test]
+fn a_counter_that_is_only_exported_is_given_no_figures() {
+    let desk = Desk::new(
+        "CREATE TABLE bills (id BIGINT PRIMARY KEY, total COUNTER) WITH (export = 'only');
+         GRANT INSERT ON bills TO operator;",
+    );
+    let _cluster = desk.up(1);
+    let browser = signed_in(&desk);
+    browser.click("nav a[href=\"#dataflow\"]");
+    browser.sees("#graph", "bills");
+    assert_eq!(browser.text("#graph .figures"), "");
+}

@@ -80,3 +80,30 @@ fn a_token_that_was_cut_short_is_refused_and_another_can_be_given() {
     browser.types("#token", &format!(" Bearer {token} \n"));
     browser.sees("#verdict", "All is well");
 }
+
+#[test]
+fn a_role_that_may_compare_nothing_is_told_neither_of_trouble_nor_of_agreement() {
+    let desk = Desk::new(PINECREST);
+    let _cluster = desk.up(1);
+    let browser = Browser::open(&link_for(&desk, "administrator"));
+    browser.sees("#verdict", "nothing to compare");
+    browser.sees("#verdict strong", "Worth a look");
+    browser.sees("#edges tbody tr", "not compared");
+}
+
+#[test]
+fn a_sliced_view_says_that_its_rows_are_only_this_tokens() {
+    let desk = Desk::new(
+        "CREATE TABLE notes (id BIGINT PRIMARY KEY, owner TEXT NOT NULL);
+         CREATE VIEW mine AS SELECT id FROM notes WHERE owner = auth.uid();
+         GRANT ALL ON notes, mine TO operator;",
+    );
+    let _cluster = desk.up(1);
+    desk.run("write insert notes id=1 owner=ann");
+    let browser = signed_in(&desk);
+    browser.click("nav a[href=\"#data/mine\"]");
+    browser.sees("#summary", "0 rows for this token");
+    browser.sees("#slice", "--claim");
+    browser.types("#ask input", "1\n");
+    browser.sees("#why", "Not in this token's slice of mine");
+}

@@ -39,7 +39,43 @@ fn a_search_takes_quotes_and_spaces_and_a_mistake_is_not_called_no_rows() {
         browser.types("#search", search);
         browser.sees("#rows tbody tr:only-child", name);
     }
+    browser.types("#search", "id in (1,2)");
+    browser.sees("#rows", "has no IN");
     browser.types("#search", "price > 1");
     browser.sees("#rows", "no column \"price\"");
     assert!(!browser.text("#rows").contains("No rows"));
+}
+
+#[test]
+fn a_new_sql_file_leaves_no_search_above_rows_that_it_does_not_filter() {
+    let desk = Desk::new(STOCK);
+    let _cluster = desk.up(1);
+    desk.feed("import stock --format csv", "id,name,cap\n1,Oats,99\n2,Rye,100\n").unwrap();
+    let browser = signed_in(&desk);
+    browser.click("nav a[href=\"#data/stock\"]");
+    browser.types("#search", "rye");
+    browser.sees("#rows tbody tr:only-child", "Rye");
+    let longer = format!("{STOCK} CREATE TABLE more (id BIGINT PRIMARY KEY);");
+    std::fs::write(desk.path("longer.sql"), longer).unwrap();
+    desk.run("apply longer.sql");
+    browser.sees("#rows", "Oats");
+    assert_eq!(browser.evaluate("document.getElementById('search').value"), "");
+}
+
+#[test]
+fn why_is_asked_again_of_a_null_in_a_key() {
+    let desk = Desk::new(&format!(
+        "{STOCK} CREATE VIEW names AS SELECT name, count(*) AS n FROM stock GROUP BY name;
+         GRANT SELECT ON names TO operator;"
+    ));
+    let _cluster = desk.up(1);
+    desk.run("write insert stock id=1 cap=1");
+    let browser = signed_in(&desk);
+    browser.click("nav a[href=\"#data/names\"]");
+    for button in ["#rows button", "#ask button"] {
+        browser.click(button);
+        browser.sees("#why", "In names");
+        assert_eq!(browser.count("#why .against"), 0);
+        browser.click("#close");
+    }
 }

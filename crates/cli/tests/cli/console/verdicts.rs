@@ -6,7 +6,7 @@ use driftwood_testkit::{eventually, within};
 use rustix::process::Signal;
 use serde_json::Value as Json;
 
-use super::{SURVEY, signed_in};
+use super::{SURVEY, link, signed_in};
 use crate::{
     browser::Browser,
     harness::{Desk, PINECREST, assert_says, signal},
@@ -66,6 +66,64 @@ fn a_killed_edge_is_named_within_five_seconds_and_its_page_leads_to_another() {
     browser.sees("#whoami", "operator at edge 2");
     browser.sees("#tiles", "2 of 3");
     assert_eq!(browser.evaluate("location.hash"), "#cluster");
+}
+
+#[test]
+fn signing_out_at_another_edge_leaves_no_token_at_the_first() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(3);
+    let (browser, edges) = (watching_edge_0(&desk), desk.profile().edges);
+    let paused = Paused::new(cluster.edges[0]);
+    browser.click(&format!("#notice a[href^=\"{}/\"]", edges[2]));
+    browser.sees("#whoami", "operator at edge 2");
+    browser.click("#leave");
+    drop(paused);
+    browser.go_to(&edges[0]);
+    browser.sees("form.entrance", "Sign in");
+    browser.types("#token", &format!("{}\n", link(&desk)));
+    browser.sees("#whoami", "operator");
+}
+
+#[test]
+fn a_table_follows_its_counts_again_as_soon_as_its_edge_wakes() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(1);
+    let browser = signed_in(&desk);
+    browser.click("nav a[href=\"#data/impressions\"]");
+    browser.sees("#summary", "0 rows");
+    let paused = Paused::new(cluster.edges[0]);
+    // Ten times this is longer than `sees` waits.
+    std::thread::sleep(Duration::from_secs(8));
+    drop(paused);
+    eventually(|| browser.count(".page.old") == 0);
+    desk.run("write add impressions 7 --amount 123");
+    browser.sees("#rows", "123");
+}
+
+#[test]
+fn an_edge_that_reaches_no_other_says_that_it_may_be_cut_off() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(3);
+    let browser = watching_edge_0(&desk);
+    [1, 2].into_iter().for_each(|seat| cluster.kill(seat));
+    browser.sees("#verdict", "reaches only 1 of 3 edges, so it may be the one that is cut off");
+}
+
+#[test]
+fn a_day_that_closes_puts_no_edge_behind() {
+    let desk = Desk::new(PINECREST);
+    let _cluster = desk.up(1);
+    let lag = watching_edge_0(&desk).evaluate(&format!(
+        "Promise.all([import('./trends.js'), {SURVEY}]).then(([{{ Trends }}, {{ cluster }}]) => {{
+            const trends = new Trends();
+            for (const [taken_ms, updates] of [[0, 500], [10000, 500], [20000, 7]]) {{
+                cluster.edges[0].status.progress.updates = updates;
+                trends.take({{ taken_ms, cluster }});
+            }}
+            return trends.latest('lag');
+        }})"
+    ));
+    assert_eq!(lag, 0);
 }
 
 #[test]
