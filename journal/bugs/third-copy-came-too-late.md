@@ -16,7 +16,7 @@ A keeper adopts only a book that covers its own, and neither new keepers nor tho
 The log begins when two keepers are in doubt together, and is erased a minute or so later, once a roll call has heard every edge.
 The test is `a_copy_that_comes_late_is_merged_with_what_the_keepers_have_folded_since`, with an overlap and with restarts.
 
-Cost: one roll call, and a second write of each batch until then. The log takes up to 256 MB. If the holder stays away for longer than that lasts, the log is erased, and the copy is stranded as before.
+Cost: one roll call, and a second write of each batch until then. The log takes up to 256 MB. If the holder stays away for longer than that lasts, the log is erased, and the copy is stranded as before: `known_issue_a_copy_that_comes_after_the_log_is_full_is_stranded`.
 
 ## A stamp from a side of two had no prior
 

@@ -71,10 +71,10 @@ fn a_wiped_pair_folds_nothing_until_it_has_heard_the_holder_of_its_copy() -> Res
     Ok(())
 }
 
-#[test]
-fn a_copy_that_comes_late_is_merged_with_what_the_keepers_have_folded_since() -> Result<()> {
+/// A wiped pair is told to stop waiting, and folds on before the holder of its copy returns.
+fn fold_on_without_the_copy(tuning: Tuning) -> Result<()> {
     for restarts in [false, true] {
-        let mut world = settled_with(4, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+        let mut world = settled_with(4, Tuning { unfolded_bytes: 0, ..tuning })?;
         let routes = world.spread_a_total_of(2, &[C])?;
         // The phone keeps this add, and sends it again. So it is in the copy, and in the new book too.
         assert_eq!(world.add_and_visit(2, &[A])?, Stage::Safe);
@@ -95,9 +95,21 @@ fn a_copy_that_comes_late_is_merged_with_what_the_keepers_have_folded_since() ->
         assert_eq!(world.read_level(A, "impressions")?, 3, "the script has gone astray");
         world.network.mend(&away);
         world.run_for(30_000)?;
+        assert_eq!(world.read_level(A, "impressions")?, 5, "the copy is not merged");
         world.count_on_from_five()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_copy_that_comes_late_is_merged_with_what_the_keepers_have_folded_since() -> Result<()> {
+    fold_on_without_the_copy(Tuning::default())
+}
+
+#[test]
+#[should_panic(expected = "the copy is not merged")]
+fn known_issue_a_copy_that_comes_after_the_log_is_full_is_stranded() {
+    fold_on_without_the_copy(Tuning { retained_bytes: 0, ..Tuning::default() }).unwrap();
 }
 
 #[test]
