@@ -20,12 +20,14 @@ Two faults of a full disk were mended with it. The next core inherited what a fa
 **Tests.** The cases `restarted-edge-calls-an-old-read-current`, `edges-restarted-together-call-an-old-list-current`, `edge-with-lone-writes-starts-as-current`, `slow-disk-edge-calls-an-old-read-current`,
 `full-disk-edge-calls-an-old-view-current`, `full-disk-edge-calls-old-counts-current`, `nearly-full-edge-forgets-that-it-is-behind`, `retried-delete-is-missing-from-current-lists`, `late-link-edge-calls-old-counts-current`,
 `edge-calls-old-counts-current-after-a-split-heals`, `restarted-edge-is-current-without-safe-deletes-on-its-side` and `edge-with-room-again-refuses-reads-while-unheard`.
-A slow start is in `device/currency.rs`. The simulator judges every edge that is current, after every turn, against its mates (`sim/src/currency.rs`).
+A slow start is in `device/currency.rs`. The simulator judges every edge that is current, after every turn, against its mates (`sim/src/currency.rs`): by their edits, and in a cluster of one ledger by their counts.
+With "no evidence" planted as a yes, that fails 1 history of 150. It missed a hello that is believed before its edits come, so a test of its own guards that.
 
 **Options.** Equal digests alone would need no new field, but under steady writes two edges may never have the same. That is all that a hello of an earlier release can prove, so a mixed cluster under heavy edits is current less often.
 A hello with all its sender's dots grows with every abandoned stamp.
 
 **Cost.** About ten bytes in a hello, and the dots of the last two rounds' edits. An edge that starts beside a dead member is not current for 2.4 s, and its syncs wait up to 1.5 s for that. In a cluster of several ledgers, any start takes a round.
+Without faults, on a busy machine, nine edges under steady edits and adds called 521 of 521 syncs and pages current.
 
 **What is left.** `Lag` still takes "current" away early when it knows of a write that does not come, and still decides who refuses reads. A stream's event `current` only ends its snapshot.
 An edge with no link across a split goes by its contacts' last reports, for up to 5 s after the healing.

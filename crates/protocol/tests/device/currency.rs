@@ -140,6 +140,19 @@ fn an_edge_whose_start_takes_seconds_is_not_current_before_it_has_heard_its_peer
 }
 
 #[test]
+fn a_hello_makes_an_edge_current_only_once_its_edits_have_come() {
+    let mut cluster = Cluster::new(3);
+    cluster.gets_no_edits = Some(1);
+    cluster.set_campaign(1, 10);
+    cluster.run(6_000);
+    cluster.restart(1);
+    for _ in 0..100 {
+        cluster.run(50);
+        assert!(!cluster.edge(1).is_current(cluster.now_ms));
+    }
+}
+
+#[test]
 fn time_alone_ends_current() {
     let cluster = Cluster::new(3);
     assert!(cluster.edge(1).is_current(cluster.now_ms));
