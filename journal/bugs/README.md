@@ -7,7 +7,9 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An add of 0 was called saved](add-of-nothing-called-saved.md)
 - [A lone edge that did as `grow` advised stopped answering reads](advice-of-grow.md)
 - [An edge that was away waited for a dead one](waiting-for-an-away-edge.md)
+- [Apply moved the columns of a view's key](apply-moved-a-views-key.md)
 - [A keeper on a backup from a pact never merged with its mates](backup-from-a-lost-pact.md)
+- [A backup restored to lower counts, or to half a write](backup-lacked-counts.md)
 - [Backup of a short ledger drops its counts](backup-of-a-short-ledger-drops-its-counts.md)
 - [`backup` refused its own unfinished folder, and any cluster whose seats were moving](backup-refused.md)
 - [Backup under load holds half a write](backup-under-load-holds-half-a-write.md)
@@ -15,6 +17,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A cap once seemed to take 32 s to spread among 1,000 edges](cap-lag-of-32-s.md)
 - [A carrier showed a batch that its keepers would never count](carried-batch-behind-a-gap.md)
 - [Keepers overlook a carrier's lost sum while other ledgers count](carriers-lost-sum.md)
+- [A refused write showed once the phone could read its tally](check-passed-over-unreadable-tallies.md)
 - [`check` and `apply` passed mistakes in silence](check-was-silent.md)
 - [A wiped edge waited for data that only makes downloads smaller](checkpoints-delay-catching-up.md)
 - [Two SQL files with one id for two variables would have mixed their data](clashing-ids.md)
@@ -23,14 +26,19 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A clone's write could count in part](clones-write-in-part.md)
 - [A closed day put every key in a set](closed-day-in-every-set.md)
 - [Edges that were short of CPU made each other slower, and never recovered from a split](collapse-after-a-split.md)
+- [A comma in a key wrote another row](comma-in-a-key.md)
+- [Commands that never ended, or ended without doing their work](commands-that-never-ended.md)
 - [`replace` did not say whom it waited for, and `cluster up` gave up on an edge that was catching up](commands-that-waited-in-silence.md)
 - [A file that passed the check of its joins could still use up an edge's memory](computed-text.md)
 - [Connections trusted servers that `psql` refuses, and showed a password](connections-were-laxer-than-psql.md)
 - [Connectors ended, or looped, at ordinary faults](connectors-ended-at-ordinary-faults.md)
+- [The console showed wrong figures and verdicts, and kept a token](console-showed-wrong-figures.md)
+- [A phone's list went back when its counts were stored with another view](counts-left-with-the-view-that-brought-them.md)
 - [A phone that crossed a partition listed the wrong ads, and was told that it was current](crossing-a-partition.md)
 - [In C#, dispose leaves the folder locked](csharp-dispose-leaves-the-folder-locked.md)
 - [In C#, a listener that fails silences the others](csharp-listener-that-fails-silences-the-others.md)
 - [A sync said "current" of a view that it had never fetched](current-without-a-new-subscription.md)
+- [An edge was current unless it saw a sign of lateness](current-without-evidence.md)
 - [After half a million abandoned stamps, a phone could not sync at another edge](cursor-outgrew-a-sync.md)
 - [A cut-off edge refused reads for seconds after its disk had room again](cut-off-after-a-full-disk.md)
 - [A cut-off edge did not show a stamp that it had saved](cut-off-edge-hid-a-stamp.md)
@@ -60,6 +68,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Export stopped by a day without a partition](export-stopped-by-a-day-without-a-partition.md)
 - [`export --to` took a connection string for a folder](export-took-an-address-for-a-folder.md)
 - [A failed `replace` later shut out a healthy edge](failed-replace-evicted-an-edge.md)
+- [Failures that showed once, and are not fixed](failures-seen-once.md)
 - [The simulator failed sound histories](false-alarms-of-the-simulator.md)
 - [A cut-off keeper believed a phone which said that its batch had been safe](false-claim-of-safe.md)
 - [A keeper skipped a batch that it held](filler-passed-a-held-batch.md)
@@ -78,9 +87,11 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A phone that claimed a huge loss stopped its ledger's summary](frozen-summary.md)
 - [A full btrfs killed games and edges, and an edge that started on a full disk gave no backups](full-btrfs-kills-the-process.md)
 - [A phone with a full disk did not hand over its writes](full-disk-strands-uploads.md)
+- [A phone with a full disk could not open, sync or write](full-phone-was-stranded.md)
 - [An edge that was retired as gone could not hand over after a rotation](gone-edge-after-a-rotation.md)
 - [A gone edge that knew only retired edges did not hand over](gone-edge-that-knows-nobody.md)
 - [An import misnumbered the lines of a CSV file with CRLF](import-line-numbers.md)
+- [Import stored other values than the file meant](import-misread-four-kinds-of-file.md)
 - [A damaged count of commits overflowed](impossible-revision.md)
 - [`cluster init` overwrote the keys of a folder that had no `cluster.toml`](init-overwrote-keys.md)
 - [An insert at an edge that was catching up was called safe, and never showed](insert-without-a-past.md)
@@ -88,12 +99,15 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Interrupted seal leaves no ledger to count in](interrupted-seal-leaves-no-ledger-to-count-in.md)
 - [An issuer's second role strands saved writes](issuers-second-role-strands-saved-writes.md)
 - [A large join stopped every edge, or used up its memory](join-that-grows.md)
+- [Apply missed a large join of today's rows](join-trial-had-no-date.md)
 - [A keeper with an empty book hid the writes around it](keeper-with-an-empty-book.md)
 - [Keepers that had counted different bodies under one stamp differed for good](keepers-with-different-bodies.md)
 - [One phone could add keys at every edge at once, and every edge kept them all](keys-at-every-edge.md)
+- [A lapsed vote closed today](lapsed-vote-closed-today.md)
 - [Large batches that add nothing were nearly free, and could fill a cut-off keeper](large-batches-that-add-nothing.md)
 - [Keepers misjudged a total that the count had passed, in both directions](judging-a-passed-total.md)
 - [Under a total of several ledgers, adds were wrongly called safe](contested-totals.md)
+- [A phone's large call counted in part](large-call-counted-in-part.md)
 - [One large row kept a whole view from phones](large-computed-row.md)
 - [A table of large rows could not be watched, and a stream's feed was never dropped](large-rows-in-streams.md)
 - [A list was called current though an edit was held up several edges away](late-edit-called-current.md)
@@ -104,12 +118,15 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`LIKE` could stop an edge for many seconds](like-is-quadratic.md)
 - [A listener got corrupt rows when its view became a product, or stopped being one](listener-across-shapes.md)
 - [A listener on a huge product would have used up the game's memory](listener-on-a-huge-product.md)
+- [A listener slept through a new token](listener-slept-through-a-new-token.md)
 - [On a busy machine the load tool let no phone leave between two stops](load-skips-every-step.md)
 - [A lone edge did not get over a start on a full disk](lone-edge-on-a-full-disk.md)
 - [Lone edge on a new port cannot be backed up](lone-edge-on-a-new-port-cannot-be-backed-up.md)
 - [Adds that passed a lost total during the search for it were called safe](lost-totals-that-still-hide-adds.md)
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
+- [Misread SQL passed the check under another spelling](misread-sql-was-found-by-its-spelling.md)
 - [A lost disk took only part of a write with edits and adds](mixed-write-in-part.md)
+- [Some reads did not reach their token first](names-were-looked-up-before-the-token.md)
 - [A new edge took writes that the cluster forbade](new-edge-had-no-rules.md)
 - [New edge lacks a good seal key](new-edge-lacks-a-good-seal-key.md)
 - [Capped ads came back while a phone took a new SQL file](new-limits-met-old-counts.md)
@@ -117,11 +134,16 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A view with large values could not be paged](next-too-large.md)
 - [An offline phone was refused a write that it could have made online](offline-write-refused.md)
 - [An old page, or a redo log without its end, was served as whole](old-parts-served-as-whole.md)
+- [A resumed download started again from nothing](older-pack-restarted-a-download.md)
 - [An older row came back until the write that removed it arrived](older-row-comes-back.md)
+- [A phone with a right clock showed the wrong day](one-clock-confirmed-the-date.md)
+- [One failed request was taken for silence](one-failed-request-was-silence.md)
 - [One bad sector could take both copies of a phone's record](one-sector-took-both-records.md)
 - [One slow edge stopped the lists of all the others](one-slow-edge.md)
 - [Damage to a page's header hid rows from a running replica](page-header-hides-rows.md)
+- [Pages missed rows, repeated them, or never ended](pages-noted-their-place-by-whole-rows.md)
 - [A phone with a right clock went back days](phone-goes-back-days.md)
+- [A phone never tried an address that had once retired](phone-shunned-a-retired-address.md)
 - [A phone's pages give a key twice](phones-pages-give-a-key-twice.md)
 - [A `PN_COUNTER` stopped counting in silence](pn-counter-stops.md)
 - [A power cut in a large write was called damage](power-cut-called-damage.md)
@@ -130,6 +152,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A write that had counted was answered as if it had not](refusal-of-a-write-that-counted.md)
 - [One write that a new role might not make held up all later ones](refused-write-blocks-later-ones.md)
 - [An edge that had taken many edits alone froze when it rejoined](rejoining-with-many-edits.md)
+- [Repairs and new edges waited where nothing forced them to](repairs-waited-for-nothing.md)
 - [A replaced machine's saved writes were shut out, and its advice lost them](replaced-machines-writes.md)
 - [A phone was told "current" without counts that its edge had called safe](resent-batch-holds-back-a-safe-one.md)
 - [A stamp that was sent again was free, whatever keys were under it](resent-stamp.md)
@@ -157,12 +180,15 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A dropped seal key came back](seal-key-went-back.md)
 - [Seal of a large ledger stops every command](seal-of-a-large-ledger-stops-every-command.md)
 - [The length of a sealed edit showed the length of its values](sealed-edit-length.md)
+- [A search took NULL for text, and missed a Greek word](search-misread-null-and-sigma.md)
 - [A second `replace` handed out the lost machine's keys again](second-replace.md)
+- [A phone's writes to a set still did nothing, after it had forgotten the set](set-lengths-were-kept-too-late.md)
 - [Refusals told a writer which keys were in a set](set-refusals.md)
 - [A write to a set did nothing, because it was stamped from what was shown](set-writes-stamped-from-what-is-shown.md)
 - [A seventh `rotate authority` locked out old clients](seventh-authority.md)
 - [`status` called a ledger whole while its phones waited for a seal](short-ledger-called-whole.md)
 - [A clone's add counted twice at a keeper that had just lost its disk](shortfall-counted-twice.md)
+- [Watch ended when one edge of five died](silence-outranked-an-answer.md)
 - [On a slow disk a wiped edge needed 80 to 104 s to catch up](slow-disk.md)
 - [On a slow link a phone's sync timed out for ever](slow-link-never-syncs.md)
 - [Open: on a slow link, a change of the layout delays an edge that is catching up](slow-links-and-new-layouts.md)
@@ -178,7 +204,9 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Strangers' headers, and four phones' stalled uploads, took everybody's room](stalled-senders-took-the-room.md)
 - [The length of a stamp told a writer the total](stamp-length.md)
 - [A write could be prepared, and then not committed](stamp-too-long-to-commit.md)
+- [A stamp carried too much, or too little](stamps-carried-too-much-or-too-little.md)
 - [Edges that were starved of CPU gave stale answers](starved-edges.md)
+- [`status` said that all was well, or blamed the wrong edges](status-was-well-without-evidence.md)
 - [Status with an old profile calls live edges dead](status-with-an-old-profile-calls-live-edges-dead.md)
 - [A stolen edge could end a seat for good](stolen-edge-ended-a-seat.md)
 - [A stolen edge could plant a token key, and lock the operator out](stolen-edge-planted-a-key.md)
@@ -188,9 +216,13 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A stranger could hold twice the documented memory on each connection](strangers-headers.md)
 - [Subscribing to a view that the phone computed emptied it](subscribing-empties-a-view.md)
 - [A stored sum outlived its shares, and hid safe adds after a restart](sum-that-outlived-its-shares.md)
+- [A seal's summary kept a write from the export](summary-kept-a-write-from-the-export.md)
+- [A sync was called current or safe on the word of one request, and one writer](sync-judged-by-its-last-reply.md)
 - [A sync mixed the rights of two tokens, and of old files](sync-mixed-rights.md)
+- [A sync missed a discard or a new role](sync-planned-only-once.md)
 - [A test of the load tool's slow link counted the sender's buffer as the phone's](test-counts-the-senders-buffer.md)
 - [Text after a claim was joined to the claim's name](text-after-a-claim.md)
+- [The third copy of a book came too late, and cost two other things](third-copy-came-too-late.md)
 - [A wiped edge answered without a safe delete that a joining edge still had](third-copy-on-a-joining-edge.md)
 - [A waiting read was answered after its role had lost the grant](threshold-after-revoke.md)
 - [A read token died at its edge's 17th power cut](token-after-17-power-cuts.md)
@@ -202,10 +234,12 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`token --save` overwrote any file](token-overwrote-a-file.md)
 - [Token passes for another key's greatest maximum](token-passes-for-another-keys-greatest-maximum.md)
 - [Abandoned stamps made every read token longer, until none was accepted](tokens-after-abandoned-stamps.md)
+- [Read tokens were refused by edges that had reached them](tokens-that-no-edge-honoured.md)
 - [A total that had outlived its batches hid adds that were called safe](total-without-its-batches.md)
 - [A total without its shares hid a side's own adds](total-without-its-shares.md)
 - [What two keepers had folded hid later adds](totals-of-a-pair-hid-adds.md)
 - [Undone file returns with its edge](undone-file-returns-with-its-edge.md)
+- [A restore that was thrown away still did harm, and old machines missed a real one](unused-restore-harmed-the-live-cluster.md)
 - [A restore that was never used stopped the live cluster](unused-restore.md)
 - [An update behind a destroyed one never counted](update-behind-a-destroyed-one.md)
 - [An updated game showed an empty view until its next sync](updated-game-offline.md)
@@ -216,6 +250,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A late batch took a total past the barrier](late-batch-passed-the-barrier.md)
 - [`retire`, `replace` and a rollback dropped a webhook's waiting events](webhook-queues-were-not-counted-as-data.md)
 - [One `why` could use up an edge's memory](why-memory.md)
+- [Why stated a false total](why-summed-part-of-a-group.md)
 - [One update of a wide row stopped its edge for half a minute](wide-update.md)
 - [A link's window forgot what was queued whenever the peer's run changed](window-forgot-its-queue.md)
 - [A wiped edge took writes that a policy forbids](wiped-edge-forgot-the-rules.md)
@@ -223,4 +258,5 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A witness without room emptied a phone, doubled a write, or locked the folder](witness-without-room.md)
 - [A write that reached into a damaged page counted in part](write-across-a-damaged-page.md)
 - [A phone keeps its lost adds to a tally that it may only write](write-only-tally-keeps-lost-adds.md)
+- [A write in order showed without the one before](writes-overtook-their-tokens.md)
 - [A bad sector at the start of the log lost writes without a word](zeroed-log-header.md)
