@@ -45,7 +45,7 @@ pub use value::{
     Uuid, Value,
 };
 pub use view::{
-    Content, Derivation, Edition, Likeness, Support, ViewShape, ViewState, ViewStateError,
+    Content, Derivation, Edition, Likeness, Need, Support, ViewShape, ViewState, ViewStateError,
 };
 pub use view::{Excerpt, Judge, Memberships, Preview, Previewed, Wanted};
 pub use why::{Reason, Trail, Why};

@@ -226,6 +226,7 @@ impl Replica {
         let interrupted = std::mem::take(&mut self.derived.unpublished);
         let mut step = Step { changes, interrupted, ..Step::default() };
         for (&id, publication) in &mut self.derived.publications {
+            publication.find_needed_bounds(&self.derived.tallies);
             let slice_delta = publication.take_slice_delta();
             match (publication.take_interruption(), publication.take_delta()) {
                 (true, _) => step.interrupted.push(id),
@@ -234,6 +235,11 @@ impl Replica {
             }
         }
         step
+    }
+
+    /// For each key that lost a row of a published `view` in the last step, the bound that its other rows need.
+    pub fn needed_bounds(&self, view: RelationId) -> &[((RelationId, Key), Level)] {
+        self.derived.publications.get(&view).map_or(&[], |it| &it.needed_bounds)
     }
 
     /// The rows of a variable or a view. Read only after a step.

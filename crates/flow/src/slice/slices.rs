@@ -22,7 +22,7 @@ use super::{
     memberships::Memberships,
 };
 use crate::{
-    App, Claims, Derivation, Expr, Key, Plan, RelationId, Value,
+    App, Claims, Derivation, Expr, Key, Need, Plan, RelationId, Value,
     graph::{Batch, Sign},
     view::cut::{CarrierLookup, Cut},
 };
@@ -169,6 +169,27 @@ impl Slices {
         row: &[Value],
     ) -> impl Iterator<Item = (RelationId, Key)> {
         CarrierLookup::keys(&self.lookups, carrier, row)
+    }
+
+    /// The same keys, each with all that the holder may know of its level. A key may come twice.
+    pub fn needs(
+        &self,
+        carrier: usize,
+        row: &[Value],
+    ) -> impl Iterator<Item = ((RelationId, Key), Need)> {
+        self.lookups.iter().flat_map(move |lookup| {
+            CarrierLookup::keys(std::slice::from_ref(lookup), carrier, row).flat_map(move |place| {
+                let mut needs = Need::all_of(lookup, row);
+                // A null limit needs nothing, as does one that every count has reached.
+                let first = needs.next().unwrap_or(Need::Threshold(0));
+                std::iter::once(first).chain(needs).map(move |need| (place.clone(), need))
+            })
+        })
+    }
+
+    /// Whether the view scans `tally`.
+    pub fn scans(&self, tally: RelationId) -> bool {
+        self.scanned.iter().any(|(scanned, _)| *scanned == tally)
     }
 
     /// The written keys that `claims` may see, of the tallies that the view scans. In order, each once.

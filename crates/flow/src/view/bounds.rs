@@ -32,8 +32,9 @@ pub(super) struct Bounds {
 }
 
 /// What one derivation needs to know of a level.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Need {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// The level itself.
     Exact,
     /// Whether the count has reached this.
     Threshold(u64),
@@ -79,9 +80,7 @@ impl Bounds {
         let tally = self.lookup.tally;
         for (Derivation { row, .. }, sign) in changes.iter() {
             let key = self.lookup.key_of(row);
-            let limits = self.lookup.limits.iter().flatten();
-            let thresholds = limits.filter_map(|limit| limit.threshold(row)).map(Need::Threshold);
-            for need in thresholds.chain(self.lookup.limits.is_none().then_some(Need::Exact)) {
+            for need in Need::all_of(&self.lookup, row) {
                 self.needs.apply(&key, &need, sign);
                 let mut meet = |key: &Key| {
                     let level = tallies.level(tally, key);
@@ -98,6 +97,22 @@ impl Bounds {
                 }
             }
         }
+    }
+
+    /// The bound that the present derivations need of `key`, which is at `level`.
+    pub fn needed(&self, tally: RelationId, key: &Key, level: Level) -> Level {
+        let needs = self.needs.get(&self.need_key(key)).take_while(|_| tally == self.lookup.tally);
+        needs.fold(Level::default(), |all, need| all.joined(&need.bound(level)))
+    }
+
+    /// The keys that were looked up by the derivations that `changes` remove.
+    pub fn released(&self, changes: &Batch<Derivation>) -> impl Iterator<Item = (RelationId, Key)> {
+        let removed = changes.iter().filter(|&(_, sign)| sign == Sign::Removed);
+        let keys = removed.map(|(it, _)| self.lookup.key_of(&it.row)).flat_map(|key| {
+            let (days, plain) = (self.days.get(&key), (!self.lookup.is_daily).then(|| key.clone()));
+            days.map(move |day| Key::on_day(day.clone(), &key[1..])).chain(plain)
+        });
+        keys.map(|key| (self.lookup.tally, key))
     }
 
     /// Whether the holder may answer otherwise for `key` once its `level` has risen by `amount`.
@@ -133,7 +148,14 @@ pub(super) fn send(outbox: &mut Outbox, tally: RelationId, key: &Key, bound: Lev
 }
 
 impl Need {
-    fn bound(self, level: Level) -> Level {
+    /// What `lookup` needs for this `row`.
+    pub(crate) fn all_of(lookup: &CarrierLookup, row: &[Value]) -> impl Iterator<Item = Self> {
+        let thresholds = lookup.limits.iter().flatten().filter_map(|limit| limit.threshold(row));
+        thresholds.map(Self::Threshold).chain(lookup.limits.is_none().then_some(Self::Exact))
+    }
+
+    /// All that the derivation's holder is told of `level`.
+    pub fn bound(self, level: Level) -> Level {
         let Self::Threshold(threshold) = self else { return level };
         let count = Limit::count(level);
         let up = if count >= threshold { threshold } else { count - count % step(threshold) };

@@ -156,12 +156,11 @@ impl Cut {
         None
     }
 
-    /// Beside a sliced side, one that is not sliced is sent even to a holder whose slice is empty.
+    /// Each side is sent even to a holder whose slice of another side is empty.
     fn note_product(&mut self, sides: &[&Arc<Plan>]) {
-        if sides.iter().any(|side| side.reads_claims()) {
-            let unsliced = sides.iter().filter(|side| !side.reads_claims());
-            self.unmatched.extend(unsliced.flat_map(|side| side.scanned()));
-        }
+        let sliced = sides.iter().filter(|side| side.reads_claims()).count();
+        let beside_a_slice = sides.iter().filter(|side| sliced > usize::from(side.reads_claims()));
+        self.unmatched.extend(beside_a_slice.flat_map(|side| side.scanned()));
     }
 
     fn look_up(

@@ -17,6 +17,7 @@ mod shape;
 mod state;
 
 pub use basis::{Excerpt, Judge, Memberships, Preview, Previewed, Wanted};
+pub use bounds::Need;
 pub use contents::Content;
 pub use derivation::{Derivation, Support};
 pub use edition::Edition;

@@ -41,6 +41,9 @@ pub(crate) struct Publication {
     /// In a sliced view, the first key of each variable that has yet to be loaded.
     unloaded: BTreeMap<RelationId, Key>,
     delta: Delta,
+    /// The keys that have lost a derivation since [`Self::find_needed_bounds`], unless the view is sliced.
+    released: BTreeSet<(RelationId, Key)>,
+    pub needed_bounds: Vec<((RelationId, Key), Level)>,
     /// Whether a join has been suspended since [`Self::take_interruption`].
     was_interrupted: bool,
 }
@@ -106,6 +109,8 @@ impl Publication {
             bounds: cut.lookups.into_iter().map(|lookup| Bounds::new(lookup, tallies)).collect(),
             unloaded,
             delta: Delta::default(),
+            released: BTreeSet::new(),
+            needed_bounds: Vec::new(),
             was_interrupted: false,
         }
     }
@@ -235,6 +240,22 @@ impl Publication {
         self.slices.as_mut()?.take_delta(take(&mut self.delta.bounds))
     }
 
+    /// Finds, for each key that has lost a derivation since this was last called, the bound that is still needed.
+    pub fn find_needed_bounds(&mut self, tallies: &Tallies) {
+        let released = take(&mut self.released);
+        let is_scanned = |(tally, key): &(RelationId, Key)| {
+            self.whole_tallies.get(tally).is_some_and(|it| meets(it.as_deref(), key))
+        };
+        let with_need = |(tally, key): (RelationId, Key)| {
+            let level = tallies.level(tally, &key);
+            let each = self.bounds.iter().map(|bounds| bounds.needed(tally, &key, level));
+            let needed = each.fold(Level::default(), |all, one| all.joined(&one));
+            ((tally, key), needed)
+        };
+        self.needed_bounds =
+            released.into_iter().filter(|it| !is_scanned(it)).map(with_need).collect();
+    }
+
     /// The index, if the view is sliced.
     pub fn slices(&self) -> Option<&Slices> {
         self.slices.as_ref()
@@ -279,6 +300,9 @@ impl Publication {
                 let changes = sliced.as_ref().unwrap_or(changes);
                 for bounds in self.bounds.iter_mut().filter(|bounds| bounds.carrier() == carrier) {
                     bounds.derivations_changed(changes, tallies, &mut self.delta.bounds);
+                    if sliced.is_none() {
+                        self.released.extend(bounds.released(changes));
+                    }
                 }
             });
         self.was_interrupted |= interrupts;

@@ -342,3 +342,20 @@ fn phones_from_before_an_edge_was_wiped_share_its_packs() {
     assert!(first.packs == second.packs && second.pack_bytes > second.bytes() / 2, "{second:?}");
     assert!(Trip::whole(&mut earlier.reopened(), &mut wiped).pack_bytes > first.pack_bytes);
 }
+
+#[test]
+fn a_pack_is_retired_half_a_minute_after_a_row_has_left_and_not_otherwise() {
+    let (mut network, _) = away(7);
+    let packs_later = |edge: &mut Edge| {
+        (0..40).for_each(|_| edge.publisher.on_round());
+        Trip::whole(&mut Phone::new(&pinecrest(), *ADS), edge).packs
+    };
+    let first = packs_later(&mut network.edges[0]);
+    assert_eq!(packs_later(&mut network.edges[0]), first);
+    network.play(10);
+    assert_eq!(
+        Trip::whole(&mut Phone::new(&pinecrest(), *ADS), &mut network.edges[0]).packs,
+        first
+    );
+    assert!(packs_later(&mut network.edges[0]).is_disjoint(&first) && !first.is_empty());
+}

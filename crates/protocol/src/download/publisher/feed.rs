@@ -25,7 +25,7 @@ use crate::download::{
     format::{Codebook, EncodedRecord},
 };
 
-/// Shapes and bounds that no row needs any more are tolerated up to twice the rest, plus this.
+/// Shapes that no row needs any more are tolerated up to twice the rest, plus this.
 const CLUTTER_SLACK: usize = 4096;
 
 /// What answers are made from.
@@ -43,6 +43,8 @@ pub(super) struct Feed {
     /// The tick at which the feed was built. It knows nothing of earlier ones.
     pub first_tick: u64,
     pub tick: u64,
+    /// The tick at which a row last left.
+    pub removal_tick: u64,
     /// The names of the values that have come (true) or left, since this was last emptied.
     pub moves: Vec<(Dot, bool)>,
     /// Each [`block`] in which each of `rows` has a dot, with that row's tick.
@@ -81,6 +83,16 @@ impl Feed {
         died.runs().for_each(|run| self.bury(run));
         for (key, level) in delta.bounds() {
             self.raise(key, *level);
+        }
+    }
+
+    /// Takes back as much of a bound as is beyond what is still `needed`, so that a new device learns
+    /// nothing of a row that has left.
+    pub fn lower(&mut self, bound: &(RelationId, Key), needed: Level) {
+        if self.levels.get(bound).is_some_and(|(level, _)| !needed.covers(level)) {
+            self.tick += 1;
+            self.drop_bound(bound);
+            self.raise(bound, needed);
         }
     }
 
@@ -200,33 +212,39 @@ impl Feed {
                 }
             }
             self.rows.remove(tick);
+            self.removal_tick = self.tick;
         }
         self.values.forget(first, last);
     }
 
-    fn raise(&mut self, bound: &(RelationId, Key), mut level: Level) {
-        let digest = |level: Level| {
-            xxh3_64(&postcard::to_stdvec(&(bound, level)).expect("a bound serializes"))
-        };
-        if let Some(&(old, tick)) = self.levels.get(bound) {
-            level.merge(&old);
-            if level == old {
-                return;
-            }
-            self.bounds.remove(tick);
-            self.bounds_digest ^= digest(old);
+    fn raise(&mut self, bound: &(RelationId, Key), least: Level) {
+        let mut level = self.levels.get(bound).map_or_else(Level::default, |it| it.0);
+        if !level.merge(&least) {
+            return;
         }
+        self.drop_bound(bound);
         self.tick += 1;
-        self.bounds_digest ^= digest(level);
+        self.bounds_digest ^= bound_digest(bound, level);
         self.levels.insert(bound.clone(), (level, self.tick));
         let record = self.codebook.bound(bound.0, &bound.1, level);
-        let hash = digest(Level::default());
+        let hash = bound_digest(bound, Level::default());
         self.bounds.push(self.tick, hash, &record, &[], NumberedDot::default(), ());
+    }
+
+    fn drop_bound(&mut self, bound: &(RelationId, Key)) {
+        if let Some((level, tick)) = self.levels.remove(bound) {
+            self.bounds.remove(tick);
+            self.bounds_digest ^= bound_digest(bound, level);
+        }
     }
 
     fn number(&mut self, dot: Dot) -> NumberedDot {
         NumberedDot { actor: self.codebook.actor_number(dot.actor), seq: dot.seq }
     }
+}
+
+fn bound_digest(bound: &(RelationId, Key), level: Level) -> u64 {
+    xxh3_64(&postcard::to_stdvec(&(bound, level)).expect("a bound serializes"))
 }
 
 /// The dot of a new row that came last: one that was not there `before`. Dots carry no time, so

@@ -91,7 +91,9 @@ impl Publisher {
     /// Lets more packs be made. Call it about once a second.
     pub fn on_round(&mut self) {
         self.packer.on_round();
-        self.packs.values_mut().for_each(Packs::on_round);
+        for (relation, packs) in &mut self.packs {
+            packs.on_round(self.feeds.get(relation).map_or(0, |feed| feed.removal_tick));
+        }
     }
 
     /// Merges edits of the tables.
@@ -166,6 +168,7 @@ impl Publisher {
         for (relation, delta) in deltas {
             let Some(feed) = self.feeds.get_mut(&relation) else { continue };
             feed.merge(&delta, self.replica.catalog());
+            self.replica.needed_bounds(relation).iter().for_each(|(key, it)| feed.lower(key, *it));
             let checkpoints =
                 &mut self.packs.get_mut(&relation).expect("it is published").checkpoints;
             feed.moves.drain(..).for_each(|(name, has_come)| checkpoints.note_move(name, has_come));
@@ -232,6 +235,12 @@ impl Publisher {
         let outdated =
             self.packs.extract_if(.., |_, it| !app.has_edition(it.checkpoints.edition()));
         self.outdated.extend(outdated.map(|(_, packs)| packs.checkpoints));
+        // A pack may have rows that left before a new reader had any right to them.
+        for (&id, packs) in &mut self.packs {
+            if app.roles().iter().any(|role| app.may_read(role, id) && !old.may_read(role, id)) {
+                packs.retire_all();
+            }
+        }
         self.replica.keep_tallies_of(vocabulary);
         self.replica.upgrade(app);
     }

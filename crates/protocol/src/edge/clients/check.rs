@@ -42,15 +42,9 @@ impl OpenCheck {
         io: &mut Io,
     ) -> Self {
         io.note("devices_checked");
-        let app = &state.amendments.safe_version.app;
-        let readable = app.relations().filter(|&(id, _)| app.may_read(&caller.role, id));
-        let visible = BTreeSet::from_iter(readable.flat_map(|(id, _)| app.variables_of(id)));
-        let account = AccountId::of(caller, Account::Checks);
-        let is_paced = debts.owed_ms(account, io.now) > CREDIT_MS;
+        let is_paced = !may_guess(caller, debts, io.now);
         let mut totals = if is_paced { Vec::new() } else { claimed.unpack() };
-        totals
-            .retain(|claim| visible.contains(&claim.cell.tally) && claim.cell.kind(app).is_some());
-        let has_passed_over = keep_within_slices(&mut totals, caller, state);
+        let has_passed_over = keep_visible(&mut totals, caller, state);
 
         let verdict = Verdict::Pending(state.roll_call.renew(ticket));
         let mut check = Self { claims, totals, verdict, is_paced, has_passed_over };
@@ -61,7 +55,7 @@ impl OpenCheck {
         // A few kilobytes unpack to megabytes, which only a check that is charged may go on holding.
         check.totals.shrink_to_fit();
         if !check.totals.is_empty() {
-            debts.charge(account, LACKING_MS, io);
+            charge_high_guess(caller, debts, io);
         }
         check
     }
@@ -113,6 +107,24 @@ impl OpenCheck {
             verdict => verdict,
         }
     }
+}
+
+/// Whether an answer to `caller` may depend on how a number of its choice compares with an exact total.
+pub(super) fn may_guess(caller: &Caller, debts: &Debts, now: Millis) -> bool {
+    debts.owed_ms(AccountId::of(caller, Account::Checks), now) <= CREDIT_MS
+}
+
+pub(super) fn charge_high_guess(caller: &Caller, debts: &mut Debts, io: &mut Io) {
+    debts.charge(AccountId::of(caller, Account::Checks), LACKING_MS, io);
+}
+
+/// Drops the cells that nothing which `caller` may read depends on. Says whether some are of other slices.
+pub(super) fn keep_visible(totals: &mut Vec<Update>, caller: &Caller, state: &State) -> bool {
+    let app = &state.amendments.safe_version.app;
+    let readable = app.relations().filter(|&(id, _)| app.may_read(&caller.role, id));
+    let visible = BTreeSet::from_iter(readable.flat_map(|(id, _)| app.variables_of(id)));
+    totals.retain(|claim| visible.contains(&claim.cell.tally) && claim.cell.kind(app).is_some());
+    keep_within_slices(totals, caller, state)
 }
 
 /// Drops the totals that only other claims' slices depend on. Says whether there were any.

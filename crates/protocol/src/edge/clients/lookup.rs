@@ -1,17 +1,19 @@
 //! Getting the totals of a device's [unreflected](Unreflected) updates from one of their keepers.
 //!
 //! Only the cells that those updates may take to an alarm are looked up, and usually there are none.
+//! Whether there are any tells the device a bit about exact totals, so it is bound as in a [check](super::check).
 //!
 //! Invariant: a lookup succeeds only once a keeper that has counted those updates has shown the cells.
 
 use driftwood_flow::Value;
 
 use super::{
+    check::{charge_high_guess, keep_visible, may_guess},
     debts::{Account, AccountId, Debts},
     pace::excess_ms,
 };
 use crate::{
-    Caller, EdgeId, LedgerId, Millis, Unreflected, Updates, WriterId,
+    Caller, EdgeId, LedgerId, Millis, Unreflected, Update, Updates, WriterId,
     batch::BatchId,
     cell::CellList,
     download::Publisher,
@@ -82,7 +84,16 @@ impl Lookup {
         let sums = Sums::of(named.flat_map(Sums::iter).chain(uploads));
         // Unnamed updates may take any cell the rest of the way.
         let publisher = publisher.filter(|_| unreflected.iter().all(|it| it.sums.is_some()));
+        let mut sums = Vec::from_iter(sums.iter().map(|(cell, amount)| Update { cell, amount }));
+        if publisher.is_some() {
+            keep_visible(&mut sums, caller, state);
+        }
+        // For a subject that has guessed too often, every cell is looked up, whatever its total.
+        let publisher = publisher.filter(|_| may_guess(caller, debts, io.now));
         let urgent = reaching_alarms(&sums, publisher);
+        if publisher.is_some() && urgent.len() > 0 {
+            charge_high_guess(caller, debts, io);
+        }
         let start = |it: &Unreflected| {
             let cells = it.sums.as_ref().map(|_| urgent.clone());
             if cells.as_ref().is_some_and(|it| it.len() == 0) || !state.ledgers.exists(it.ledger) {
@@ -205,15 +216,15 @@ impl LookupMessage {
 
 /// The cells that `sums` may take to an alarm. This edge may have counted some of the updates already,
 /// which only makes it look up more.
-fn reaching_alarms(sums: &Sums, publisher: Option<&Publisher>) -> CellList {
+fn reaching_alarms(sums: &[Update], publisher: Option<&Publisher>) -> CellList {
     let mut cells = CellList::default();
-    for (cell, amount) in sums.iter() {
+    for Update { cell, amount, .. } in sums {
         let is_quiet = match (publisher, &*cell.key) {
-            (Some(it), &[Value::Int(key)]) => !it.replica().may_change(cell.tally)(key, amount),
+            (Some(it), &[Value::Int(key)]) => !it.replica().may_change(cell.tally)(key, *amount),
             _ => false,
         };
         if !is_quiet {
-            cells.push(&cell);
+            cells.push(cell);
         }
     }
     cells

@@ -359,7 +359,8 @@ impl OpenSync {
             least == Some(Visibility::Withheld)
                 && edits.safe.replica().level(cell.tally, &cell.key) == Default::default()
         };
-        self.downloads.iter().any(|&download::Request { relation, .. }| {
+        let may_read = |id: &_| amendments.safe_version.app.may_read(&self.role, *id);
+        self.downloads.iter().map(|it| it.relation).filter(may_read).any(|relation| {
             let in_slice = LazyCell::new(|| edits.safe.slice_reads(relation, &self.claims));
             let is_whole = !amendments.safe_version.app.is_sliced(relation);
             sums.iter().any(|(cell, &amount)| {

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use driftwood_lattice::Lane;
 use driftwood_protocol::{
-    Cell, Request, Response, SyncReply, SyncRequest, Update, Updates, Verdict, download::Fetch,
+    Cell, LedgerId, Request, Response, SafePrefix, SyncReply, SyncRequest, Unreflected, Update,
+    Updates, Verdict, download::Fetch,
 };
 use driftwood_wire::{
     Features,
@@ -178,4 +179,28 @@ fn the_questions_of_another_game_about_its_basis_get_none_of_its_rows_or_counts(
     let [(excerpts, no_excerpts), (preview, no_preview)] = &asked[..] else { panic!("{asked:?}") };
     assert!(excerpts.len() > 64 && no_excerpts.len() < 16);
     assert_eq!([secrets_in(preview)[1], secrets_in(no_preview)[1]], [true, false]);
+}
+
+#[test]
+fn unreflected_updates_probe_no_count_of_another_slice_and_its_own_only_slowly() {
+    let mut cluster = cluster();
+    cluster.count_at(0, 1, 60);
+    cluster.count_at(0, 11, 60);
+    let mut player = Player::synced(&["chess"], &mut cluster);
+    // No keeper has counted such a writer, so every lookup fails, and the reply shows whether there was one.
+    let mut is_looked_up = |campaign: i64, amount: u64| {
+        let mut unreflected = Unreflected::new(LedgerId(0));
+        unreflected.unfolded.push(SafePrefix { nonce: 7, after: 0, last: 1 });
+        let cell = Cell { tally: id("impressions"), lane: Lane::Up, key: campaign.into() };
+        unreflected.extend([Update { cell, amount }]);
+        let session = player.device.begin_sync();
+        let exchange = player.phone.device.request(&mut player.phone.disk, &session).unwrap();
+        let mut request = exchange.request;
+        request.unreflected = vec![unreflected];
+        cluster.sync(0, player.identity.caller(), &request).lacks_own_updates
+    };
+    assert_eq!([is_looked_up(11, 1), is_looked_up(11, 1000)], [false; 2]);
+    assert_eq!([is_looked_up(1, 1), is_looked_up(1, 1000)], [false, true]);
+    (0..10).for_each(|_| assert!(is_looked_up(1, 1000)));
+    assert!(is_looked_up(1, 1));
 }

@@ -86,6 +86,7 @@ impl Packs {
             bytes: offset,
             left_out_bytes,
             made_after_bytes,
+            outdated_rounds: 0,
             tail,
         };
         packer.answers_first = ANSWERS_PER_PACK;

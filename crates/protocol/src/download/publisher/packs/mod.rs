@@ -37,6 +37,8 @@ const AGE_PER_STOPGAP: u64 = 2;
 const AGE_PER_BORROWED: u64 = 16;
 /// A pack that can wait is made once so many answers have been given since the last, or a round has begun.
 const ANSWERS_PER_PACK: u32 = 16;
+/// A pack is named for so many rounds, which is 30 s, after a row that it may have has left the relation.
+const OUTDATED_ROUNDS_MAX: u32 = 36;
 /// How many bytes of packs may be made in a round of 0.8 s, which is 2 to 3% of a core.
 const ROUND_BYTES: u64 = 2 << 20;
 /// How many may be made at once, and so the size of the largest pack.
@@ -92,6 +94,8 @@ struct Pack {
     left_out_bytes: usize,
     /// [`Packer::total_bytes`], just before it was made.
     made_after_bytes: u64,
+    /// The rounds since the first removal of a row after it was made.
+    outdated_rounds: u32,
     tail: Tail,
 }
 
@@ -137,8 +141,18 @@ impl Packs {
         Self { checkpoints, packs: BTreeMap::new(), unsuitable: BTreeMap::new() }
     }
 
-    pub fn on_round(&mut self) {
-        self.packs.values_mut().for_each(|pack| pack.tail.on_round());
+    /// A row last left the relation at `removal_tick`.
+    pub fn on_round(&mut self, removal_tick: u64) {
+        self.packs.retain(|_, pack| {
+            pack.tail.on_round();
+            pack.outdated_rounds += u32::from(pack.manifest.position.tick < removal_tick);
+            pack.outdated_rounds <= OUTDATED_ROUNDS_MAX
+        });
+    }
+
+    /// Names none of the present packs again.
+    pub fn retire_all(&mut self) {
+        self.packs.clear();
     }
 
     /// A manifest and a tail that answer `request`, unless an ordinary piece would do better.

@@ -78,7 +78,7 @@ impl SliceFeed {
         let members = Members::find(asked, known, &self.rows, &mut self.codebook);
         let mut bounds = self.looked_up(&members.all);
         let scanned = asked.slices.scanned_keys(asked.claims);
-        let scanned = Vec::from_iter(scanned.iter().filter_map(|place| self.bounds.find(place)));
+        let scanned = Vec::from_iter(scanned.iter().filter_map(|it| self.bounds.exact_slot(it)));
         let digests = bounds.iter().chain(&scanned).map(|&slot| self.bounds.digest(slot));
         let digest = checksum(digests).to_le_bytes();
 
@@ -140,8 +140,13 @@ impl SliceFeed {
         let bounds = |id| self.rows.get(id as usize).map_or(&[][..], Row::bounds);
         let members = slices.members(claims);
         let slots = members.iter().flat_map(|it| bounds(it.id));
-        let slots = distinct(slots.flat_map(|&slot| self.bounds.with_days(slot)).collect());
-        move |place| self.bounds.find(place).is_some_and(|it| slots.binary_search(&it).is_ok())
+        let slots = distinct(slots.copied().collect());
+        move |place| {
+            let is_own = |place: &_| {
+                self.bounds.slots_of(place).iter().any(|it| slots.binary_search(&it.1).is_ok())
+            };
+            is_own(place) || place.1.on_any_day().is_some_and(|key| is_own(&(place.0, key)))
+        }
     }
 
     /// The hashes of the members that the device has, and the members that it lacks.

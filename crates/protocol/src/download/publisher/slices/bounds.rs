@@ -1,6 +1,9 @@
 //! The bounds of all slices of a view. A row points to those that it looks up by their slots.
+//!
+//! Invariant: a key has a slot for each [`Need`], so no slice is sent a count that is rounded to
+//! another slice's limit.
 
-use driftwood_flow::{Key, RelationId};
+use driftwood_flow::{Key, Need, RelationId};
 use driftwood_lattice::{Lattice, Level};
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -14,7 +17,7 @@ use crate::download::{
 /// A slot is never given back, as a key's level outlives its rows.
 #[derive(Default)]
 pub(super) struct Bounds {
-    slots: HashMap<(RelationId, Key), u32>,
+    slots: HashMap<(RelationId, Key), Slots>,
     /// For each slot, a hash of its key and level, or 0 while it is at the bottom. They lie apart
     /// because every sync reads them.
     digests: Vec<u64>,
@@ -22,6 +25,9 @@ pub(super) struct Bounds {
     /// For the slot of a key [on any day](Key::on_any_day), those of its days.
     days: HashMap<u32, SmallVec<[u32; 4]>>,
 }
+
+/// The slots of one key, in the order of their needs.
+type Slots = SmallVec<[(Need, u32); 1]>;
 
 #[derive(Default)]
 struct Bound {
@@ -39,17 +45,24 @@ impl Bounds {
         self.digests.len()
     }
 
-    /// The slot of a key, which is given one if need be.
-    pub fn slot(&mut self, place: (RelationId, Key)) -> u32 {
-        *self.slots.entry(place).or_insert_with(|| {
+    /// The slot of a key for one need, which is given one if it has none.
+    pub fn slot(&mut self, place: (RelationId, Key), need: Need) -> u32 {
+        let slots = self.slots.entry(place).or_default();
+        let at = slots.binary_search_by_key(&need, |it| it.0).unwrap_or_else(|at| {
+            slots.insert(at, (need, self.digests.len() as u32));
             self.digests.push(0);
             self.records.push(Bound::default());
-            self.digests.len() as u32 - 1
-        })
+            at
+        });
+        slots[at].1
     }
 
-    pub fn find(&self, place: &(RelationId, Key)) -> Option<u32> {
-        self.slots.get(place).copied()
+    pub fn slots_of(&self, place: &(RelationId, Key)) -> &[(Need, u32)] {
+        self.slots.get(place).map_or(&[], |slots| slots)
+    }
+
+    pub fn exact_slot(&self, place: &(RelationId, Key)) -> Option<u32> {
+        self.slots_of(place).iter().find(|it| it.0 == Need::Exact).map(|it| it.1)
     }
 
     /// What a row that looks up `slot` is sent.
@@ -58,6 +71,7 @@ impl Bounds {
         std::iter::once(slot).chain(self.days.get(&slot).into_iter().flatten().copied())
     }
 
+    /// Brings each slot of a key up to what its need allows of the true `level`.
     pub fn raise(
         &mut self,
         place: &(RelationId, Key),
@@ -65,12 +79,29 @@ impl Bounds {
         tick: u64,
         codebook: &mut Codebook,
     ) {
-        let slot = self.slot(place.clone()) as usize;
-        if let Some(any_day) = place.1.on_any_day().and_then(|key| self.find(&(place.0, key))) {
+        let on_any_day = place.1.on_any_day().map(|key| self.slots_of(&(place.0, key)));
+        for (need, any_day) in Slots::from(on_any_day.unwrap_or_default()) {
+            let slot = self.slot(place.clone(), need);
             let days = self.days.entry(any_day).or_default();
-            days.extend((!days.contains(&(slot as u32))).then_some(slot as u32));
+            days.extend((!days.contains(&slot)).then_some(slot));
         }
-        let level = level.joined(&self.records[slot].level);
+        for (need, slot) in Slots::from(self.slots_of(place)) {
+            self.raise_slot(slot as usize, place, need.bound(level), tick, codebook);
+        }
+    }
+
+    fn raise_slot(
+        &mut self,
+        slot: usize,
+        place: &(RelationId, Key),
+        bound: Level,
+        tick: u64,
+        codebook: &mut Codebook,
+    ) {
+        let mut level = self.records[slot].level;
+        if !level.merge(&bound) {
+            return;
+        }
         let digest = |level: Level| {
             xxh3_64(&postcard::to_stdvec(&(place, level)).expect("a bound serializes"))
         };

@@ -11,7 +11,7 @@ mod values;
 
 use std::sync::Arc;
 
-use driftwood_flow::{Born, Catalog, Member, SliceDelta, Slices, Value};
+use driftwood_flow::{Born, Catalog, Member, Need, Replica, SliceDelta, Slices, Value};
 use driftwood_lattice::{Dot, DotSet};
 use smallvec::SmallVec;
 
@@ -53,16 +53,16 @@ struct Row {
 
 impl SliceFeed {
     /// A feed of `state`, whose ticks come after `tick`.
-    pub fn new(state: &SliceDelta, slices: &Slices, catalog: &Catalog, tick: u64) -> Self {
+    pub fn new(state: &SliceDelta, slices: &Slices, replica: &Replica, tick: u64) -> Self {
         let mut feed = Self { tick, ..Self::default() };
-        feed.merge(state, slices, catalog);
-        feed.mark(Arc::new(catalog.seen().clone()));
+        feed.merge(state, slices, replica);
+        feed.mark(Arc::new(replica.catalog().seen().clone()));
         (feed.first_tick, feed.first_clutter) = (feed.tick, feed.clutter());
         feed
     }
 
-    /// Takes one step's delta. `catalog` is as it was after that step.
-    pub fn merge(&mut self, delta: &SliceDelta, slices: &Slices, catalog: &Catalog) {
+    /// Takes one step's delta. `replica` is as it was after that step.
+    pub fn merge(&mut self, delta: &SliceDelta, slices: &Slices, replica: &Replica) {
         let length = delta.born.iter().map(|born| born.id as usize + 1).max().unwrap_or(0);
         if length > self.rows.capacity() {
             // The rows may take hundreds of megabytes, so they grow by an eighth and do not double.
@@ -73,14 +73,18 @@ impl SliceFeed {
         // Births come first, so that a value never looks absent while its row is being replaced.
         for born in &delta.born {
             self.tick += 1;
-            self.rows[born.id as usize] = self.encode(born, slices, catalog);
+            self.rows[born.id as usize] = self.encode(born, slices, replica.catalog());
         }
         self.tick += 1;
         for &id in &delta.died {
             let row = std::mem::take(&mut self.rows[id as usize]);
             row.values().iter().for_each(|&slot| self.values.release(slot, self.tick));
         }
-        for (place, &level) in &delta.bounds {
+        for place in delta.bounds.keys() {
+            if slices.scans(place.0) {
+                self.bounds.slot(place.clone(), Need::Exact);
+            }
+            let level = replica.level(place.0, &place.1);
             self.bounds.raise(place, level, self.tick, &mut self.codebook);
         }
     }
@@ -126,7 +130,8 @@ impl SliceFeed {
         for &(index, value) in &record.named {
             slots.push(self.values.acquire(support[index], value, self.tick, &mut self.codebook));
         }
-        slots.extend(slices.looked_up(born.carrier, row).map(|place| self.bounds.slot(place)));
+        slots
+            .extend(slices.needs(born.carrier, row).map(|(key, need)| self.bounds.slot(key, need)));
         let number = |&Dot { actor, seq }: &Dot| NumberedDot {
             actor: self.codebook.actor_number(actor),
             seq,

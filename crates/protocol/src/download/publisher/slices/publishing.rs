@@ -79,7 +79,7 @@ impl Publisher {
     ) {
         let Some(feed) = self.slice_feeds.get_mut(&view) else { return };
         let slices = self.replica.slices(view).expect("it is published");
-        feed.merge(delta, slices, self.replica.catalog());
+        feed.merge(delta, slices, &self.replica);
         if feed.is_cluttered() {
             self.drop_slice_feeds(|it| it == view);
             self.build_slice_feed(view);
@@ -100,7 +100,7 @@ impl Publisher {
         // Only once a view has been derived is it known whether it fits.
         if let Some(slices) = self.replica.slices(view).filter(|_| self.large_join(view).is_none())
         {
-            let feed = SliceFeed::new(&state, slices, self.replica.catalog(), self.dropped_tick);
+            let feed = SliceFeed::new(&state, slices, &self.replica, self.dropped_tick);
             self.slice_feeds.insert(view, feed);
         }
     }
