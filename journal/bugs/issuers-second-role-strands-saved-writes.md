@@ -6,6 +6,7 @@
 
 **Cause,** from reading. `answer` (crates/edge/src/http/device.rs) checks the earlier token with `Pass::new`, whose `role_of` (tokens/pass.rs) uses the issuer's present roles, and gives `Missing("role")`. The device has the role in `SavedToken::role`, but does not send it.
 
-**Fix.** None has been tried yet. The check proposes this: let an issuer's entry remember the role that its tokens without one had. Do not just believe the device's word for it.
+**Fix.** When an issuer stops having one role, the charter keeps that role in an entry beside it. It is used only for the token under which writes were saved, and only while the issuer still has that role.
+An issuer's stored form cannot change, so the entry has a name that no issuer can have.
 
-**Test.** The case `issuers-second-role-strands-saved-writes`, which is expected to fail.
+**Test.** The case `issuers-second-role-strands-saved-writes`.

@@ -21,6 +21,8 @@ use crate::{
 
 /// In the handshake of a link: the dialler wants only the seal keys.
 pub(crate) const SEAL_KEYS_ALPN: &[u8] = b"driftwood-seal-keys";
+/// In the handshake of a link: the dialler wants only the charter's rules.
+pub(crate) const RULES_ALPN: &[u8] = b"driftwood-rules";
 /// In the handshake of a link: the dialler wants only to tell of a webhook's queue.
 pub(crate) const WEBHOOKS_ALPN: &[u8] = b"driftwood-webhooks";
 
@@ -85,7 +87,8 @@ impl Tls {
                 .with_protocol_versions(&[&TLS13])?
                 .with_client_cert_verifier(edges)
                 .with_single_cert(chain.clone(), key.clone_key())?;
-        accept_links.alpn_protocols = vec![SEAL_KEYS_ALPN.to_vec(), WEBHOOKS_ALPN.to_vec()];
+        accept_links.alpn_protocols =
+            vec![SEAL_KEYS_ALPN.to_vec(), RULES_ALPN.to_vec(), WEBHOOKS_ALPN.to_vec()];
 
         let dialler = ClientConfig::builder_with_details(provider, Arc::new(AnyTime))
             .with_protocol_versions(&[&TLS13])?

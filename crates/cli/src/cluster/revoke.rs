@@ -25,9 +25,12 @@ pub struct RevokeOptions {
     /// Let them back in.
     #[arg(long, requires = "subjects")]
     undo: bool,
-    /// For how many days to remember it: longer than any of their tokens is good for.
+    /// For how many days --forget must keep it: longer than any of their tokens is good for.
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(1..))]
     days: u32,
+    /// Also forget the subjects whose days are up. Any token of theirs that has not expired works again.
+    #[arg(long, requires = "subjects")]
+    forget: bool,
     /// Refuse the certificate of this edge, which was retired with --gone, for good.
     #[arg(long, value_name = "N", conflicts_with = "subjects")]
     edge: Option<u16>,
@@ -58,10 +61,13 @@ impl RevokeOptions {
             self.subjects.iter().for_each(|subject| charter.revoked.revoke(subject, until_s));
             format!("Revoked {}", listed("subject", &self.subjects))
         };
-        forget_expired(&change, &mut charter, now_s)?;
+        // Nothing bounds a token's life, so only the operator can know that all of a subject's have expired.
+        if self.forget {
+            forget_expired(&change, &mut charter, now_s)?;
+        }
         ensure!(
             charter.revoked.iter().count() <= SUBJECTS_MAX,
-            "at most {SUBJECTS_MAX} subjects can be revoked; use `driftwood rotate token-key`"
+            "at most {SUBJECTS_MAX} subjects can be revoked; use --forget, or `driftwood rotate token-key`"
         );
         let answers = change.offer(&change.within_rights(&charter), charter.layout.edges())?;
         ensure!(!answers.is_empty(), "no edge has taken it; see `driftwood status`, and try again");

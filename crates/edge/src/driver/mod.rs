@@ -46,7 +46,7 @@ use crate::{
     ServeError,
     budget::Share,
     failure::Failure,
-    links::{Label, Letter, Outbox},
+    links::{Label, Letter, Outbox, RulesFetcher},
     metrics::Metrics,
     packs::Packs,
 };
@@ -72,6 +72,7 @@ struct Shell {
     outage: Outage,
     founding: Founding,
     rules_file: RulesFile,
+    rules_fetcher: RulesFetcher,
     events: Events,
     backlog: Backlog,
     pace: Pace,
@@ -106,6 +107,7 @@ impl Driver {
         let founding = Founding::new(disk.provenance(), identity.foundings_path.clone());
         let mut shell = Shell {
             rules_file: RulesFile::load(identity.foundings_path.with_extension("rules")),
+            rules_fetcher: RulesFetcher::default(),
             identity,
             disk,
             outage: Outage::default(),
@@ -139,6 +141,7 @@ impl Driver {
         loop {
             let first_request = self.shell.next_request;
             let (began, flow) = self.handle_group();
+            self.hear_rules();
             let sync_arrivals = self.take_requests();
             self.shell.found_if_allowed(&mut self.edge);
             tell_date(&mut self.edge);
@@ -263,6 +266,18 @@ impl Driver {
             }
         }
         ControlFlow::Continue(())
+    }
+
+    /// In an outage the core fetches no charter, so the shell gets it the rules.
+    fn hear_rules(&mut self) {
+        let now = self.shell.now();
+        let Shell { rules_fetcher, outbox, disk, .. } = &mut self.shell;
+        for (peer, digest) in self.edge.take_unknown_charters() {
+            rules_fetcher.want(peer, digest, outbox);
+        }
+        while let Some(rules) = rules_fetcher.take() {
+            self.edge.recall_rules(&rules, now, disk);
+        }
     }
 
     /// Returns when each of the syncs among them arrived.

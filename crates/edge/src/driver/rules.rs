@@ -13,9 +13,10 @@ const RETRY_MS: Millis = 5_000;
 
 pub(super) struct RulesFile {
     path: PathBuf,
-    /// What the file holds.
+    /// What the file holds, or will once it can be written.
     pub rules: Option<Charter>,
-    /// The last charter that the file was up to date with.
+    is_unwritten: bool,
+    /// The last charter that `rules` was brought up to date with.
     matched: Arc<Charter>,
     retry_at: Millis,
 }
@@ -27,31 +28,41 @@ impl RulesFile {
         if let Some(error) = read.as_ref().err().filter(|it| it.kind() != io::ErrorKind::NotFound) {
             tracing::warn!(%error, file = %path.display(), "cannot read the copy of the rules");
         }
-        Self { path, rules: read.ok(), matched: Arc::default(), retry_at: 0 }
+        Self { path, rules: read.ok(), is_unwritten: false, matched: Arc::default(), retry_at: 0 }
     }
 
     /// Brings the file up to date with `edge`, whose charter has been committed.
     pub fn update(&mut self, edge: &Edge, now: Millis) {
         let charter = edge.charter();
-        if Arc::ptr_eq(&self.matched, charter) || now < self.retry_at {
-            return;
-        }
-        // The only edge of a cluster goes back with its disk, as its operator expects.
-        let has_peers = charter.layout.edges().nth(1).is_some();
-        let rules = charter.rules();
-        if has_peers && self.rules.as_ref() != Some(&rules) {
-            if let Err(error) = self.write(&rules) {
-                tracing::warn!(%error, "cannot keep a copy of the rules beside the witness");
-                self.retry_at = now + RETRY_MS;
-                return;
+        if !Arc::ptr_eq(&self.matched, charter) {
+            self.matched = charter.clone();
+            let mut rules = charter.rules();
+            // It was started with a file that the cluster does not have.
+            if let Some(kept) = self.rules.as_ref().filter(|_| edge.is_catching_up())
+                && kept.restoration == rules.restoration
+                && !rules.versions.admits(&kept.versions)
+            {
+                rules.versions = kept.versions.clone();
             }
-            self.rules = Some(rules);
+            // The only edge of a cluster goes back with its disk, as its operator expects.
+            let has_peers = charter.layout.edges().nth(1).is_some();
+            if has_peers && self.rules.as_ref() != Some(&rules) {
+                (self.rules, self.is_unwritten) = (Some(rules), true);
+            }
         }
-        self.matched = charter.clone();
+        if self.is_unwritten && self.retry_at <= now {
+            match self.write() {
+                Ok(()) => self.is_unwritten = false,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot keep a copy of the rules beside the witness");
+                    self.retry_at = now + RETRY_MS;
+                }
+            }
+        }
     }
 
-    fn write(&self, rules: &Charter) -> io::Result<()> {
-        write_secret(&self.path, &serde_json::to_string(rules)?).map_err(io::Error::other)?;
+    fn write(&self) -> io::Result<()> {
+        write_secret(&self.path, &serde_json::to_string(&self.rules)?).map_err(io::Error::other)?;
         self.path.parent().map_or(Ok(()), |folder| fs::File::open(folder)?.sync_all())
     }
 }

@@ -103,14 +103,15 @@ pub(super) async fn admit(
     Ok(Admission { pass, charges })
 }
 
-/// An issuer may sign with a new key at any time, so a key that is not known is asked for.
+/// An issuer may sign with a new key at any time, even under an old `kid`. So its keys are fetched
+/// for any token that none of them has signed.
 async fn verify(service: &Service, visitor: &Visitor, token: &str) -> Result<Pass, TokenError> {
     let attempt = || {
         let charter = service.charter.borrow().clone();
         visitor.verify(token, &charter, &service.issuer_keys)
     };
     let outcome = attempt();
-    let Err(TokenError::UnknownKey) = outcome else { return outcome };
+    let Err(TokenError::UnknownKey | TokenError::Forged) = outcome else { return outcome };
     let (iss, charter) =
         (Pass::claimed_issuer(token).unwrap_or_default(), service.charter.borrow().clone());
     service.issuer_keys.refresh(&iss, &charter).await;

@@ -119,9 +119,7 @@ async fn answer(
     service.metrics.sdks.count(request.sdk.version, caller.subject());
     if let Some(saved_under) = request.saved_under.as_mut().filter(|it| !it.token.is_empty()) {
         let (charter, keys) = (service.charter.borrow().clone(), &service.issuer_keys);
-        let pass = Pass::new(&saved_under.token, &charter, keys).ok();
-        let pass = pass.filter(|pass| pass.check_trust(&charter, keys).is_ok());
-        saved_under.caller = pass.map(|pass| pass.caller());
+        saved_under.caller = Pass::earlier_caller(&saved_under.token, &charter, keys);
     }
     let (wants_lists, features) = (!request.downloads.is_empty(), request.sdk.features);
     // With packs the reply is small as a rule, and needs no room.

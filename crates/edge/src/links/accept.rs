@@ -58,6 +58,9 @@ async fn serve(
     if stream.get_ref().1.alpn_protocol() == Some(tls::SEAL_KEYS_ALPN) {
         return super::seal_keys::give(stream, peer, links).await;
     }
+    if stream.get_ref().1.alpn_protocol() == Some(tls::RULES_ALPN) {
+        return super::rules::give(stream, peer, service).await;
+    }
     if stream.get_ref().1.alpn_protocol() == Some(tls::WEBHOOKS_ALPN) {
         let check_peer = || links.directory.check(peer);
         return webhooks::exchange::answer(&mut stream, peer.seat, service, check_peer).await;

@@ -35,7 +35,7 @@ const WRITE_BYTES: usize = 60 << 10;
 
 /// Where the core's thread leaves messages for other edges.
 pub(crate) struct Outbox {
-    links: Arc<Links>,
+    pub(super) links: Arc<Links>,
     runtime: Handle,
     queues: BTreeMap<EdgeId, (UnboundedSender<Queued>, Budget)>,
     budget: Budget,

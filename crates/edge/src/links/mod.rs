@@ -11,6 +11,7 @@ mod dial;
 mod directory;
 mod frame;
 mod hello;
+mod rules;
 mod seal_keys;
 
 use std::{io, sync::Arc, time::Duration};
@@ -22,6 +23,7 @@ use directory::Peer;
 use driftwood_protocol::{EdgeId, MemberRecord};
 pub(crate) use frame::Label;
 pub(crate) use hello::Hello;
+pub(crate) use rules::RulesFetcher;
 pub(crate) use seal_keys::fetch_seal_keys;
 use tokio::io::AsyncWriteExt;
 use tokio_rustls::client::TlsStream;

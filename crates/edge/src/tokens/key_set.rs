@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use driftwood_dial::Names;
 use jsonwebtoken::{
     Algorithm, DecodingKey,
@@ -105,6 +106,9 @@ impl KeySet {
 impl Key {
     fn new(json: Value) -> Option<Self> {
         let mut jwk: Jwk = serde_json::from_value(json).ok()?;
+        if let AlgorithmParameters::RSA(key) = &mut jwk.algorithm {
+            (key.n, key.e) = (without_leading_zeros(&key.n)?, without_leading_zeros(&key.e)?);
+        }
         let (algorithm, name) = match &jwk.algorithm {
             AlgorithmParameters::RSA(key) if key.n.len() >= MODULUS_LENGTH_MIN => {
                 (Algorithm::RS256, KeyAlgorithm::RS256)
@@ -126,6 +130,12 @@ impl Key {
         let decoding = DecodingKey::from_jwk(&jwk).ok()?;
         is_for_tokens.then_some(Self { jwk, algorithm, decoding })
     }
+}
+
+/// Some issuers write a number with a sign byte, against RFC 7518. No signature fits it in that form.
+fn without_leading_zeros(number: &str) -> Option<String> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(number).ok()?;
+    Some(BASE64_URL_SAFE_NO_PAD.encode(&bytes[bytes.iter().position(|&byte| byte != 0)?..]))
 }
 
 impl PartialEq for Key {

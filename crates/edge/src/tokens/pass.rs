@@ -38,10 +38,28 @@ pub struct TokenVerifier(DecodingKey);
 
 impl Pass {
     pub fn new(token: &str, charter: &Charter, keys: &IssuerKeys) -> Result<Self, TokenError> {
-        let jwt = Jwt::parse(token)?;
+        Self::of(&Jwt::parse(token)?, None, charter, keys)
+    }
+
+    /// Who a device was when it saved writes under `token`, which may have expired. Its issuer may have
+    /// been given more roles since.
+    pub fn earlier_caller(token: &str, charter: &Charter, keys: &IssuerKeys) -> Option<Caller> {
+        let jwt = Jwt::parse(token).ok()?;
+        let role = jwt.body.issuer().ok()?.and_then(|iss| charter.issuers.former_default_role(iss));
+        let pass = Self::of(&jwt, role, charter, keys).ok()?;
+        pass.check_trust(charter, keys).ok().map(|()| pass.caller())
+    }
+
+    /// `former_role` is for a token that names none, though its issuer has several.
+    fn of(
+        jwt: &Jwt,
+        former_role: Option<&str>,
+        charter: &Charter,
+        keys: &IssuerKeys,
+    ) -> Result<Self, TokenError> {
         match jwt.body.has_audience()? {
-            true => Self::outside(&jwt, &charter.issuers, keys),
-            false => Self::own(&jwt, charter),
+            true => Self::outside(jwt, former_role, &charter.issuers, keys),
+            false => Self::own(jwt, charter),
         }
     }
 
@@ -71,14 +89,20 @@ impl Pass {
         })
     }
 
-    fn outside(jwt: &Jwt, issuers: &Issuers, keys: &IssuerKeys) -> Result<Self, TokenError> {
+    fn outside(
+        jwt: &Jwt,
+        former_role: Option<&str>,
+        issuers: &Issuers,
+        keys: &IssuerKeys,
+    ) -> Result<Self, TokenError> {
         let iss = jwt.body.issuer()?.ok_or(TokenError::UnknownIssuer)?;
         let issuer = issuers.get(iss).ok_or(TokenError::UnknownIssuer)?;
         let key = keys.current(iss, issuer).signer_of(jwt)?;
         if !jwt.body.audiences()?.contains(&issuer.audience.as_str()) {
             return Err(TokenError::Audience);
         }
-        let mut claims = jwt.body.claims(role_of(&jwt.body, issuer)?, 0)?;
+        let role = role_of(&jwt.body, issuer, former_role)?;
+        let mut claims = jwt.body.claims(role, 0)?;
         if claims.sub.is_empty() {
             // All whom the issuer failed to name would be one subject.
             return Err(TokenError::Mistyped {
@@ -101,7 +125,7 @@ impl Pass {
     }
 
     /// Whether it is good but for its age. That is enough to show what a device could write under it.
-    pub fn check_trust(&self, charter: &Charter, keys: &IssuerKeys) -> Result<(), TokenError> {
+    fn check_trust(&self, charter: &Charter, keys: &IssuerKeys) -> Result<(), TokenError> {
         let Claims { sub, role, .. } = &self.claims;
         match &self.signer {
             Signer::Cluster(signer) if charter.keys.token_keys().any(|key| key == signer) => {}
@@ -128,11 +152,15 @@ fn is_outside(jwt: &Jwt, charter: &Charter) -> bool {
 }
 
 /// The role that a token claims, or else its issuer's only one.
-fn role_of<'a>(body: &'a Body, issuer: &'a Issuer) -> Result<&'a str, TokenError> {
+fn role_of<'a>(
+    body: &'a Body,
+    issuer: &'a Issuer,
+    former_role: Option<&'a str>,
+) -> Result<&'a str, TokenError> {
     match (body.role()?, &issuer.roles[..]) {
         (Some(role), _) => Ok(role),
         (None, [only]) => Ok(only),
-        (None, _) => Err(TokenError::Missing("role")),
+        (None, _) => former_role.ok_or(TokenError::Missing("role")),
     }
 }
 

@@ -139,6 +139,9 @@ impl Change {
             Self::Revoke { right: Right::Read, .. } => {
                 "devices that hold it keep their last rows, and get no more"
             }
+            Self::Revoke { .. } => {
+                "if devices have this role, their unsent writes are refused for good"
+            }
             Self::Policies { may_confine: true, is_for_devices: true, .. } => {
                 "writes that devices still hold are refused if the new policies forbid them"
             }

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 const SEPARATOR: char = '#';
 
 /// Each issuer, by the `iss` of its tokens. A removed one stays listed, so that it cannot come back.
+///
+/// An issuer that had one role, and now has not, has a second entry with that role. Its name ends in the
+/// separator, so no release takes it for an issuer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Issuers(BTreeMap<String, Entry>);
@@ -70,9 +73,22 @@ impl Issuers {
         self.0.keys().filter_map(|iss| Some((iss.as_str(), self.get(iss)?)))
     }
 
+    /// The role that tokens of `iss` had when they last needed to name none, before its present roles.
+    pub fn former_default_role(&self, iss: &str) -> Option<&str> {
+        Some(self.0.get(&Self::subject(iss, ""))?.issuer.roles.first()?)
+    }
+
     /// Trusts `iss` as `issuer` says, or with `None`, no longer.
     pub fn set(&mut self, iss: &str, issuer: Option<Issuer>) {
-        let entry = self.0.entry(iss.to_owned()).or_default();
+        let roles = self.get(iss).map(|it| it.roles.clone()).unwrap_or_default();
+        if roles.len() == 1 && issuer.as_ref().is_none_or(|it| it.roles.len() != 1) {
+            self.put(Self::subject(iss, ""), Some(Issuer { roles, ..Issuer::default() }));
+        }
+        self.put(iss.to_owned(), issuer);
+    }
+
+    fn put(&mut self, name: String, issuer: Option<Issuer>) {
+        let entry = self.0.entry(name).or_default();
         let (revision, is_removed) = (entry.revision.saturating_add(1), issuer.is_none());
         *entry = Entry { revision, is_removed, issuer: issuer.unwrap_or_default() };
     }

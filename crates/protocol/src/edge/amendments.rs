@@ -141,8 +141,13 @@ impl Amendments {
 
     /// Notes the digest of the charter of an edge that has caught up.
     pub fn on_caught_up_digest(&mut self, from: EdgeId, digest: u64) {
-        self.is_corroborated |= self.charter.layout.stage(from) != Some(Stage::Joining)
-            && (digest == self.digest || self.covered.contains(&digest));
+        self.is_corroborated |=
+            self.charter.layout.stage(from) != Some(Stage::Joining) && self.covers(digest);
+    }
+
+    /// Whether the charter with this digest is known to have no news.
+    pub fn covers(&self, digest: u64) -> bool {
+        digest == self.digest || self.covered.contains(&digest)
     }
 
     /// The edge is about to have data of its charter's restore, and so belongs to that for good.
@@ -177,7 +182,16 @@ impl Edge {
     /// its data, its seat and the SQL files that it remembers are all of that one's history.
     pub(super) fn take_charter(&mut self, other: &Charter, now: Millis, disk: &mut dyn Storage) {
         match other.restoration.cmp(&self.charter().restoration) {
-            Ordering::Equal => self.amend(other, now, disk),
+            Ordering::Equal => {
+                // Whichever SQL file this edge was started with, it must refuse what the cluster refuses.
+                if !self.charter().versions.admits(&other.versions) {
+                    let fetch_at = self.state.amendments.fetch_at;
+                    let trust = Charter { versions: Versions::default(), ..other.rules() };
+                    self.amend(&trust, now, disk);
+                    self.state.amendments.fetch_at = fetch_at;
+                }
+                self.amend(other, now, disk);
+            }
             Ordering::Less => self.amend(&other.lasting(), now, disk),
             Ordering::Greater => self.is_outlived = true,
         }
@@ -227,17 +241,17 @@ impl Edge {
         }
     }
 
-    /// Takes back the [rules](Charter::rules) that this edge had before it lost its disk, unless the
-    /// cluster has since been founded again with another application. A commit must follow.
+    /// Takes [rules](Charter::rules) that its disk may lack: those that it had before it lost the disk,
+    /// or that another edge gave it while the disk took no writes. A commit must follow.
     pub fn recall_rules(&mut self, rules: &Charter, now: Millis, disk: &mut dyn Storage) {
-        let charter = self.charter();
-        if self.identity.catching_up
-            && rules.restoration <= charter.restoration
-            && charter.versions.admits(&rules.versions)
-        {
-            // The copy may be from a stolen machine that had this seat, so its keys need the CA's word.
+        let (charter, version) = (self.charter(), self.state.amendments.version.id());
+        if rules.restoration <= charter.restoration {
+            // The copy may be from a stolen machine, so its keys need the CA's word.
             let vetted = charter.vet(rules, &self.state.amendments.is_endorsed);
             self.take_charter(&vetted, now, disk);
+        }
+        if version != self.state.amendments.version.id() {
+            self.outage.note_new_file();
         }
     }
 

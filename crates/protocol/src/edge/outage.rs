@@ -3,6 +3,9 @@
 //! It may merge nothing, since reads show only what is on disk, and may say nothing that rests on
 //! its state. But each hello gives its sender's progress, and progress only grows. So a peer that
 //! has come further has something that this edge lacks.
+//!
+//! The one exception is the rules, since it must not serve those whom the others refuse. Its shell
+//! fetches them, and [hands them over](Edge::recall_rules).
 
 use std::collections::BTreeMap;
 
@@ -53,11 +56,19 @@ pub struct Outage {
     heard_at: BTreeMap<EdgeId, Millis>,
     /// What each peer's first hello in this outage said.
     first: BTreeMap<EdgeId, Progress>,
+    /// The digest of each peer's charter, if that may have rules which this edge lacks.
+    charters: BTreeMap<EdgeId, u64>,
+    /// It reads by a SQL file that is not on its disk.
+    has_unsaved_file: bool,
 }
 
 impl Outage {
     pub(super) fn is_on(&self) -> bool {
         self.is_on
+    }
+
+    pub(super) fn note_new_file(&mut self) {
+        self.has_unsaved_file = self.is_on;
     }
 }
 
@@ -71,6 +82,7 @@ impl Edge {
     /// Tells it that all its writes are on disk, and that the disk takes more.
     pub fn end_outage(&mut self) {
         self.outage.is_on = false;
+        self.outage.has_unsaved_file = false;
         self.outage.first.clear();
     }
 
@@ -79,9 +91,15 @@ impl Edge {
         &self.outage
     }
 
+    /// The peers whose hellos since the last call have named charters that it cannot fetch by itself,
+    /// with their digests.
+    pub fn take_unknown_charters(&mut self) -> BTreeMap<EdgeId, u64> {
+        std::mem::take(&mut self.outage.charters)
+    }
+
     /// Whether it knows that it lacks something that the others took while its disk had failed.
     pub fn is_behind(&self) -> bool {
-        !self.outage.ahead.is_empty()
+        !self.outage.ahead.is_empty() || self.outage.has_unsaved_file
     }
 
     /// Does no work of its own, which could raise a total that is not on disk. It only answers
@@ -136,6 +154,9 @@ impl Edge {
             return;
         }
         self.outage.heard_at.insert(peer, now);
+        if !self.state.amendments.covers(hello.charter_digest) {
+            self.outage.charters.insert(peer, hello.charter_digest);
+        }
         // What this edge has and the peer lacks would hide as much of what the peer has. So its
         // lone edits are not counted, and a peer that moves on without reaching it is ahead too.
         let first = *self.outage.first.entry(peer).or_insert(theirs);
