@@ -63,7 +63,9 @@ impl From<Refusal> for Failure {
             Refusal::MayNotRead(_) | Refusal::MayNotWrite(_) | Refusal::AgainstPolicy(_) => {
                 ErrorCode::Forbidden
             }
-            Refusal::OverLimit(_) | Refusal::TooLarge => ErrorCode::TooLarge,
+            Refusal::OverLimit(_) | Refusal::TooLarge | Refusal::RowsTooLarge(_) => {
+                ErrorCode::TooLarge
+            }
             Refusal::CatchingUp | Refusal::Behind => ErrorCode::CatchingUp,
             Refusal::BehindToken
             | Refusal::BehindStamp

@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use crate::{
     App, Catalog, Plan, RelationId, Rows,
-    graph::{Excess, Purpose, ROOM},
+    graph::{Excess, Purpose, ROOM, proportion_bytes},
     inputs::tallies::Tallies,
     plan::Keys,
     read::Sorted,
@@ -20,6 +20,10 @@ use crate::{
 
 /// A join of a new file may take one of this many parts of its room, which leaves it some to grow.
 const NEW_JOIN_PARTS: u64 = 2;
+/// Beyond one of so many parts, every join is out of proportion.
+const ANY_SIZE: u64 = u64::MAX;
+/// New joins that take less than this together pass, whatever the old ones take.
+const NEGLIGIBLE_BYTES: u64 = 1_000_000;
 
 /// Names a join, for people.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -199,31 +203,57 @@ impl JoinCheck {
             let rows = Sorted::Table { table: catalog.table(id), relation: &app[id], census: None };
             Rows::of_variable(rows, app[id].columns.len())
         };
+        // Each view may be in proportion to a table, and all of them together far out of it.
+        let variables = self.trials.iter().flat_map(|it| app.variables_of(it.view));
+        let proportion_of = |id| match self.tallies.get(id) {
+            Some(tally) => proportion_bytes(
+                Rows::of_variable(Sorted::Tally(tally), app[id].columns.len()).iter(),
+            ),
+            None => proportion_bytes(rows_of(id).iter()),
+        };
+        let proportions = BTreeSet::from_iter(variables).into_iter().map(proportion_of);
+        let all_bytes_max = ROOM.bytes + proportions.sum::<u64>();
+        let (mut all_bytes, mut any_new) = (0, None);
         let (mut total_bytes, mut last_new) = (0, None);
         for Trial { view, is_published, is_new } in self.trials {
             // The old views matter only beside a new one that is large, so most files skip them.
-            if !is_new && last_new.is_none() {
+            if !is_new && last_new.is_none() && any_new.is_none() {
                 break;
             }
             let tallies = &mut self.tallies;
-            let (beyond, taken) = if is_published {
+            let (beyond, [taken, all_taken]) = if is_published {
                 let trial = Publication::new(app, view, Purpose::Trial, catalog, tallies);
-                (trial.join_beyond(NEW_JOIN_PARTS), trial.disproportion(NEW_JOIN_PARTS))
+                (
+                    trial.join_beyond(NEW_JOIN_PARTS),
+                    [NEW_JOIN_PARTS, ANY_SIZE].map(|it| trial.disproportion(it)),
+                )
             } else {
                 let trial =
                     Maintained::of_variables(app, &[view], Purpose::Trial, tallies, rows_of);
-                (trial.join_beyond(view, NEW_JOIN_PARTS), trial.disproportion(view, NEW_JOIN_PARTS))
+                (
+                    trial.join_beyond(view, NEW_JOIN_PARTS),
+                    [NEW_JOIN_PARTS, ANY_SIZE].map(|it| trial.disproportion(view, it)),
+                )
             };
             if let Some(excess) = beyond.filter(|_| is_new) {
                 return Err(LargeJoin::new(app, view, excess));
             }
-            let Some((bytes, largest)) = taken else { continue };
-            total_bytes += bytes;
-            if is_new {
-                last_new = Some(LargeJoin::new(app, view, largest));
+            if let Some((bytes, largest)) = taken {
+                total_bytes += bytes;
+                if is_new {
+                    last_new = Some(LargeJoin::new(app, view, largest));
+                }
+            }
+            if let Some((bytes, largest)) = all_taken {
+                all_bytes += bytes;
+                if is_new && all_bytes > NEGLIGIBLE_BYTES {
+                    any_new = Some(LargeJoin::new(app, view, largest));
+                }
             }
             if let Some(join) = last_new.take_if(|_| total_bytes > ROOM.bytes) {
                 return Err(LargeJoin { is_with_others: true, ..join });
+            } else if let Some(join) = any_new.take_if(|_| all_bytes > all_bytes_max) {
+                return Err(LargeJoin { is_with_others: true, bytes_max: all_bytes_max, ..join });
             }
         }
         Ok(())

@@ -52,6 +52,11 @@ pub enum Refusal {
     /// One write is too large to replicate as a unit.
     #[error("this write is too large; send it in smaller parts")]
     TooLarge,
+    /// The rows of one write take more than so many megabytes.
+    #[error(
+        "this write is too large: as stored, its rows may take {0} MB; send it in smaller parts"
+    )]
+    RowsTooLarge(usize),
     /// An edit or an operation does not suit its variable, or its row is not there.
     #[error("{0}")]
     Invalid(String),

@@ -168,6 +168,7 @@ impl Committed<'_> {
             Streamed::Slice(..) => feed.slice_watch.as_ref().is_some_and(SliceWatch::is_live),
         });
         reads.retain_mut(|read| !read(self));
+        Feed::share_room(self.feeds);
         let unused = self.feeds.extract_if(.., |_, feed| feed.used_at + FEED_KEPT_MS <= self.now);
         for (streamed, _) in unused {
             if let Streamed::Whole(relation) = streamed {

@@ -3,7 +3,12 @@
 //! Invariant: a cursor is honoured only if every change after it is still here. Anything else gets
 //! a snapshot. All streams of a relation, or of one slice of it, share one buffer, and a slow one does not hold it back.
 
-use std::{collections::VecDeque, fmt, str::FromStr, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt,
+    str::FromStr,
+    sync::Arc,
+};
 
 use driftwood_flow::{Changes, RelationId, Row, SliceName, SliceWatch};
 use driftwood_protocol::Millis;
@@ -13,6 +18,8 @@ use super::weight_bytes;
 const BUFFER_BYTES: usize = 8 << 20;
 /// Thousands of slices may be streamed at once.
 const SLICE_BUFFER_BYTES: usize = 64 << 10;
+/// For all feeds together.
+const ALL_BUFFERS_BYTES: usize = 64 << 20;
 
 /// What a feed is of.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -92,6 +99,19 @@ impl Feed {
             cursor: self.head,
             weight_bytes: weight,
         }));
+        self.shrink_to(buffer_bytes);
+    }
+
+    /// Drops the oldest steps of the heaviest `feeds`, until they all fit their one bound.
+    pub(super) fn share_room(feeds: &mut BTreeMap<Streamed, Self>) {
+        let mut each_bytes = BUFFER_BYTES;
+        while feeds.values().map(|feed| feed.weight_bytes).sum::<usize>() > ALL_BUFFERS_BYTES {
+            each_bytes /= 2;
+            feeds.values_mut().for_each(|feed| feed.shrink_to(each_bytes));
+        }
+    }
+
+    fn shrink_to(&mut self, buffer_bytes: usize) {
         while self.weight_bytes > buffer_bytes
             && let Some(oldest) = self.steps.pop_front()
         {

@@ -27,7 +27,7 @@ const INCREASE: f64 = 1.15;
 const DECREASE_MAX: f64 = 0.5;
 /// So syncs go on being measured, whatever else keeps the edge busy.
 const RATE_MIN_PER_S: f64 = 1.0;
-/// Fewer syncs in a period, far under the limit, were late for other work, and show nothing of the capacity.
+/// Fewer syncs that wait together, far under the limit, were late for other work, and show nothing of the capacity.
 const CROWD_MIN: u32 = 3;
 const UNLIMITED_PER_S: f64 = 100_000.0;
 
@@ -41,6 +41,9 @@ struct Period {
     served_per_s: f64,
     syncs: u32,
     late_syncs: u32,
+    /// Those that were waiting already when the core came to the one before, as one device's never are.
+    queued_syncs: u32,
+    last_sync_at: Instant,
     strict_until: Instant,
 }
 
@@ -53,6 +56,8 @@ impl Intake {
             served_per_s: 0.0,
             syncs: 0,
             late_syncs: 0,
+            queued_syncs: 0,
+            last_sync_at: now,
             strict_until: now,
         }))
     }
@@ -61,6 +66,8 @@ impl Intake {
     pub fn note_sync(&self, delay: Duration, now: Instant) {
         let mut period = self.period_at(now);
         period.syncs += 1;
+        period.queued_syncs += u32::from(now < period.last_sync_at + delay);
+        period.last_sync_at = now;
         let target = if now < period.strict_until { STRICT_DELAY_TARGET } else { DELAY_TARGET };
         period.late_syncs += u32::from(delay > target);
     }
@@ -92,7 +99,7 @@ impl Period {
         let served_per_s = f64::from(self.syncs) / PERIOD.as_secs_f64();
         let mut calm_periods = length.div_duration_f64(PERIOD);
         let mut rate_per_s = self.rate_per_s;
-        let is_crowded = self.syncs >= CROWD_MIN || 2.0 * served_per_s >= rate_per_s;
+        let is_crowded = 1 + self.queued_syncs >= CROWD_MIN || 2.0 * served_per_s >= rate_per_s;
         if is_crowded && 2 * self.late_syncs > self.syncs {
             let least_per_s = DECREASE_MAX * self.served_per_s;
             rate_per_s = (DECREASE * served_per_s).max(least_per_s).min(DECREASE * rate_per_s);
@@ -100,7 +107,15 @@ impl Period {
         }
         rate_per_s =
             (rate_per_s * INCREASE.powf(calm_periods)).clamp(RATE_MIN_PER_S, UNLIMITED_PER_S);
-        Self { began: now, rate_per_s, served_per_s, syncs: 0, late_syncs: 0, ..*self }
+        Self {
+            began: now,
+            rate_per_s,
+            served_per_s,
+            syncs: 0,
+            late_syncs: 0,
+            queued_syncs: 0,
+            ..*self
+        }
     }
 }
 
@@ -144,6 +159,15 @@ mod tests {
             (0..CROWD_MIN).for_each(|_| intake.note_sync(Duration::from_millis(delay_ms), now));
             assert_eq!(intake.gap(now) < intake.gap(now + PERIOD), is_limited);
         }
+    }
+
+    #[test]
+    fn the_late_requests_of_one_device_set_no_limit() {
+        let (now, delay) = (Instant::now(), Duration::from_millis(110));
+        let intake = Intake::new(now);
+        let unlimited = intake.gap(now);
+        (1..=3).for_each(|n| intake.note_sync(delay, now + n * delay));
+        assert_eq!(intake.gap(now + PERIOD), unlimited);
     }
 
     #[test]

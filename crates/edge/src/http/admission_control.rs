@@ -10,7 +10,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::{sync::Mutex, task::yield_now, time::sleep};
+use tokio::{
+    sync::{Mutex, Notify},
+    task::yield_now,
+    time::timeout,
+};
 
 use crate::{driver::Inbox, socket::within};
 
@@ -33,6 +37,7 @@ pub(super) struct Line(Mutex<()>);
 pub(crate) struct AdmissionControl {
     turns: RateLimit,
     refusals: RateLimit,
+    given_back: Notify,
 }
 
 /// When the next event is due.
@@ -57,12 +62,19 @@ impl AdmissionControl {
         }
     }
 
+    /// Turns come at the rate at which syncs are served, so a server that has come for something else returns its own.
+    pub(super) fn give_back(&self, inbox: &Inbox) {
+        self.turns.give_back(inbox.intake().gap(Instant::now()));
+        self.given_back.notify_waiters();
+    }
+
     async fn take_turn(&self, line: &Line, inbox: &Inbox) -> io::Result<()> {
         let _first = line.0.lock().await;
         // Links, and connections that are already in, go first.
         yield_now().await;
         while !self.can_afford_turn(inbox, Instant::now()) {
-            sleep(LOOK_EVERY.max(inbox.intake().gap(Instant::now()) / 4)).await;
+            let pause = LOOK_EVERY.max(inbox.intake().gap(Instant::now()) / 4);
+            _ = timeout(pause, self.given_back.notified()).await;
         }
         Ok(())
     }
@@ -87,6 +99,11 @@ impl RateLimit {
             *next_at = Some(due_at + gap);
         }
         is_allowed
+    }
+
+    fn give_back(&self, gap: Duration) {
+        let mut next_at = self.0.lock().expect("nothing panics under this lock");
+        *next_at = next_at.and_then(|at| at.checked_sub(gap));
     }
 }
 
@@ -129,6 +146,17 @@ mod tests {
         assert!(!admission_control.can_afford_refusal(&inbox, now));
         assert!(admission_control.can_afford_refusal(&inbox, now + REFUSAL_GAP_MIN));
         assert!(!admission_control.can_afford_refusal(&inbox, now + REFUSAL_GAP_MIN));
+    }
+
+    #[test]
+    fn a_turn_that_is_given_back_is_free_at_once() {
+        let (admission_control, (inbox, _events)) = (AdmissionControl::default(), Inbox::new());
+        (0..4).for_each(|_| inbox.intake().note_sync(Duration::from_secs(1), Instant::now()));
+        let now = Instant::now() + Duration::from_millis(500);
+        assert!(admission_control.can_afford_turn(&inbox, now));
+        assert!(!admission_control.can_afford_turn(&inbox, now));
+        admission_control.give_back(&inbox);
+        assert!(admission_control.can_afford_turn(&inbox, now));
     }
 
     #[test]

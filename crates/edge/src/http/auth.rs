@@ -11,7 +11,7 @@ use driftwood_flow::{App, Claims};
 use driftwood_protocol::Caller;
 use tokio::time::sleep;
 
-use super::{Pinned, Service, Shared, visitor::Visitor};
+use super::{Pinned, Service, Shared, admission_control::Turn, reply, visitor::Visitor};
 use crate::{
     api::{ErrorCode, JsonRow},
     budget::Charges,
@@ -31,6 +31,10 @@ const ROUTES_WITHOUT_SEAL: [&str; 8] = [
     "/v1/credentials",
     "/v1/stop",
 ];
+
+/// Their replies tell of a change, so none is refused for its size.
+const ROUTES_OF_CHANGES: [&str; 4] =
+    ["/v1/write", "/v1/write/commit", "/v1/charter", "/v1/ledgers/seal"];
 
 tokio::task_local! {
     static PASS: Pass;
@@ -68,16 +72,24 @@ fn is_trusted(app: &App, role: &str) -> bool {
 }
 
 /// Lets a request through only with a good token, and adds its [`Caller`] and its [`Pass`] to it.
+/// Charges its reply.
 pub(super) async fn require_token(
     State(service): Shared,
     Extension(visitor): Extension<Visitor>,
+    Extension(turn): Extension<Turn>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Failure> {
     let admission = admit(&service, &visitor, request.uri().path(), request.headers()).await?;
     request.extensions_mut().insert(admission.pass.caller());
     request.extensions_mut().insert(admission.pass.clone());
-    Ok(admission.apply_to(next.run(request)).await)
+    let role = &admission.pass.claims.role;
+    if turn == Turn::Taken && visitor.requests() == 1 && is_trusted(&service.app, role) {
+        service.admission_control.give_back(&service.inbox);
+    }
+    let is_spared = ROUTES_OF_CHANGES.contains(&request.uri().path());
+    let response = admission.apply_to(next.run(request)).await;
+    if is_spared { Ok(response) } else { reply::charged(&service.buffers, response).await }
 }
 
 /// Judges a request's token.

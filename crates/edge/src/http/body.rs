@@ -9,15 +9,14 @@ use axum::{
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, de::DeserializeOwned};
 use tokio::time::{Instant, timeout_at};
 
-use super::{BUFFERS_BYTES, Service};
+use super::Service;
 use crate::{
     api::ErrorCode,
-    budget::{Budget, Charges, Share},
+    budget::{Charges, Share},
     failure::Failure,
-    readers::SMALL_REPLY_BYTES,
 };
 
 /// For a request that names a few keys.
@@ -78,12 +77,7 @@ impl Service {
         limit_bytes: usize,
     ) -> Result<(T, Bytes), Failure> {
         let bytes = self.receive(body, limit_bytes).await?;
-        let invalid = |error: String| Failure::invalid(format!("the body is not valid: {error}"));
-        let mut json = serde_json::Deserializer::from_slice(&bytes);
-        let value =
-            serde_path_to_error::deserialize(&mut json).map_err(|e| invalid(e.to_string()))?;
-        json.end().map_err(|error| invalid(error.to_string()))?;
-        Ok((value, bytes))
+        Ok((parse_json(&bytes)?, bytes))
     }
 
     fn charge(&self, bytes: usize) -> Result<Share, Failure> {
@@ -91,11 +85,12 @@ impl Service {
     }
 }
 
-/// Takes room for a reply. A large one leaves a quarter of the buffers free, so that clients who
-/// read slowly cannot keep requests out.
-pub(super) fn charge_reply(buffers: &Budget, bytes: usize) -> Result<Share, Failure> {
-    let leaves_room = bytes <= SMALL_REPLY_BYTES || buffers.left() >= bytes + BUFFERS_BYTES / 4;
-    buffers.try_take(bytes).filter(|_| leaves_room).ok_or_else(Failure::overloaded)
+pub(super) fn parse_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Failure> {
+    let invalid = |error: String| Failure::invalid(format!("the body is not valid: {error}"));
+    let mut json = serde_json::Deserializer::from_slice(bytes);
+    let value = serde_path_to_error::deserialize(&mut json).map_err(|e| invalid(e.to_string()))?;
+    json.end().map_err(|error| invalid(error.to_string()))?;
+    Ok(value)
 }
 
 /// The one parameter of a path.
@@ -108,17 +103,4 @@ pub(super) fn query<T: DeserializeOwned>(query: Option<String>) -> Result<T, Fai
     let text = query.unwrap_or_default();
     serde_path_to_error::deserialize(serde_html_form::Deserializer::from_bytes(text.as_bytes()))
         .map_err(|error| Failure::invalid(format!("the query is not valid: {error}")))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn large_replies_leave_room_for_requests_and_small_replies() {
-        let buffers = Budget::new(BUFFERS_BYTES);
-        let _held = Vec::from_iter((0..1000).flat_map(|_| charge_reply(&buffers, 1 << 20)));
-        assert_eq!(buffers.left(), BUFFERS_BYTES / 4);
-        assert!(charge_reply(&buffers, SMALL_REPLY_BYTES).is_ok());
-    }
 }

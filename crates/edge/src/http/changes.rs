@@ -22,12 +22,12 @@ use axum::{
         sse::{Event, KeepAlive, Sse},
     },
 };
-use driftwood_flow::{App, Key, RelationId, Row};
+use driftwood_flow::{App, Key, RelationId, Row, Value};
 use driftwood_protocol::{Caller, ReadToken, Refusal};
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
-use super::{Service, Shared, auth, body, single_flight::SingleFlight};
+use super::{Service, Shared, auth, body, reply, single_flight::SingleFlight};
 use crate::{
     api::{Change, ErrorBody, ErrorCode, row_to_json, split_event_id},
     budget::{Budget, Share},
@@ -42,7 +42,7 @@ const SNAPSHOT_ROWS_MAX: u64 = 500_000;
 const SNAPSHOT_ROW_BYTES: usize = 64;
 /// An event of a snapshot ends at so many rows, or with the row that takes it to so many bytes.
 const ROWS_PER_EVENT: usize = 500;
-const EVENT_BYTES: usize = 2 << 20;
+const EVENT_BYTES: usize = 64 << 10;
 /// What an event that is kept is charged for its id, which ends in a read token.
 const EVENT_ID_BYTES: usize = 512;
 
@@ -145,7 +145,8 @@ pub(super) async fn changes(
         .take_until(refusal);
     // Or nginx would hold events back until its buffer is full.
     let unbuffered = [("x-accel-buffering", "no")];
-    Ok((unbuffered, Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::new())))
+    let events = Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::new());
+    Ok((unbuffered, events.into_response().map(reply::paced)))
 }
 
 /// The events after `cursor`, and the cursor after those, unless they end the stream.
@@ -229,7 +230,7 @@ fn look(
     subject.check(committed)?;
     committed.check_stale(!committed.is_out_of_service())?;
     let (relation, app) = (subject.relation, committed.replica().app().clone());
-    let charge = |bytes| body::charge_reply(buffers, bytes);
+    let charge = |bytes| reply::charge(buffers, bytes);
     let token = committed.read_token(None, relation, &Key::new([]));
     let feed = subject.feed(committed)?;
     let head = feed.head();
@@ -243,13 +244,14 @@ fn look(
         let message = format!("a snapshot may have {SNAPSHOT_ROWS_MAX} rows; read this in pages");
         return Err(Failure::new(ErrorCode::TooLarge, message));
     }
-    let share = charge(rows.len() as usize * SNAPSHOT_ROW_BYTES)?;
-    Ok(Look {
-        progress: Progress::Snapshot(rows.iter().collect(), share),
-        cursor: head,
-        token,
-        app,
-    })
+    // A product's rows are built for each reader.
+    let built_columns = if rows.is_product() { app[relation].columns.len() } else { 0 };
+    let row_bytes = SNAPSHOT_ROW_BYTES + built_columns * size_of::<Value>();
+    let mut share = charge(rows.len() as usize * row_bytes)?;
+    let rows = Vec::from_iter(rows.iter());
+    // An event is small, but for its last row.
+    share.merge(charge(rows.iter().map(|row| weight_bytes(row)).max().unwrap_or(0))?);
+    Ok(Look { progress: Progress::Snapshot(rows, share), cursor: head, token, app })
 }
 
 /// Lazy, so that only one event at a time is held as JSON.

@@ -6,10 +6,7 @@ use axum::{Extension, Json, body::Body, extract::State};
 use bytes::Bytes;
 use driftwood_protocol::{Caller, Refusal, Request, Response, Stage, export::DrainRequest};
 
-use super::{
-    Pinned, Shared,
-    body::{self, Charged},
-};
+use super::{Pinned, Shared, body};
 use crate::{
     api::{ErrorCode, ExportSource},
     cluster::ADMINISTRATOR_ROLE,
@@ -61,9 +58,7 @@ pub(super) async fn drain(
     let Response::Drained(page) = service.inbox.request(Request::Drain(request)).await? else {
         unreachable!("a drain is answered by Drained");
     };
-    let page = page.encode();
-    let share = body::charge_reply(&service.buffers, page.len())?;
-    Ok(Bytes::from_owner(Charged(page, share)))
+    Ok(page.encode())
 }
 
 fn require_exporter(service: &Pinned, caller: &Caller) -> Result<(), Failure> {

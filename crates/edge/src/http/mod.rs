@@ -21,6 +21,7 @@ mod pack;
 mod pinned;
 mod plain;
 mod read;
+mod reply;
 mod retry_slots;
 mod sealing;
 mod search;
@@ -31,6 +32,7 @@ mod uploads;
 mod visitor;
 mod webhooks;
 mod write;
+mod write_room;
 
 use std::{
     convert::Infallible,
@@ -73,6 +75,7 @@ use utoipa::openapi::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 use visitor::Visitor;
+pub(crate) use write_room::WriteRoom;
 
 use crate::{
     api::{Change, ErrorBody, ErrorCode},
@@ -106,6 +109,7 @@ pub(crate) struct Service {
     pub issuer_keys: Arc<IssuerKeys>,
     pub buffers: Budget,
     pub uploads: Uploads,
+    pub write_room: WriteRoom,
     /// The kernel's memory for packs on fast links.
     pub large_bursts: Budget,
     pub admission_control: AdmissionControl,

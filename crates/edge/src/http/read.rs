@@ -4,11 +4,9 @@ use axum::{
     Extension, Json,
     body::Body,
     extract::{Path, RawQuery, State, rejection::PathRejection},
-    http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use bytes::Bytes;
 use driftwood_flow::{Bookmark, Claims, Key, RelationId, Row};
 use driftwood_protocol::{Caller, ReadToken, Request};
 use serde::Deserialize;
@@ -16,7 +14,7 @@ use serde::Deserialize;
 use super::{
     Pinned, Shared,
     auth::claims_asked_for,
-    body::{self, Charged, SMALL_BYTES},
+    body::{self, SMALL_BYTES},
     search::Search,
 };
 use crate::{
@@ -249,10 +247,7 @@ impl Pinned {
             stale: picked.is_stale,
             current: picked.is_current,
         };
-        let json = serde_json::to_vec(&page).expect("a page is plain data");
-        let share = body::charge_reply(&self.buffers, json.len())?;
-        let body = Bytes::from_owner(Charged(json, share));
-        Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+        Ok(Json(page).into_response())
     }
 
     fn decode_next(

@@ -3,8 +3,10 @@
 use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_flow::{Definition, Edit, Relation, RelationId, TallyKind, TallyOp, TallyOpError};
 use driftwood_protocol::{Caller, Durability, Refusal, Request, Response, Stamp, Write};
+use serde::Deserialize;
+use serde_json::value::RawValue;
 
-use super::{Pinned, Shared};
+use super::{Pinned, Shared, body::parse_json, write_room::VALUES_MAX};
 use crate::{
     api::{
         CommitRequest, ErrorCode, Operation, PrepareReply, PrepareRequest, WriteReply,
@@ -20,6 +22,25 @@ const TALLIES_BYTES: usize = 1 << 20;
 /// Room for the rest of a commit's body.
 const AROUND_STAMP_BYTES: usize = 1 << 10;
 
+/// A [`WriteRequest`] whose operations are parsed one at a time. Parsed, each is ten times its size.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a write")]
+struct UnparsedWrite<'a> {
+    #[serde(borrow)]
+    ops: Vec<&'a RawValue>,
+    #[serde(default)]
+    wait: crate::api::Durability,
+}
+
+/// The same for a [`PrepareRequest`].
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a write")]
+struct UnparsedPrepare<'a> {
+    #[serde(borrow)]
+    ops: Vec<&'a RawValue>,
+    token: Option<String>,
+}
+
 /// Write, singly or in bulk
 ///
 /// All the operations take effect, or none. Not safe to retry: use `prepare` and `commit` for that.
@@ -32,8 +53,8 @@ pub(super) async fn write(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<WriteReply>, Failure> {
-    let (WriteRequest { ops, wait }, _charge) =
-        service.receive_json(body, service.write_limit_bytes(&caller)).await?;
+    let body = service.receive_write(&caller, body).await?;
+    let UnparsedWrite { ops, wait } = parse_json(&body)?;
     let request = |writes| Request::Write(caller.clone(), writes, wait.into());
     service.written(service.ask_to_write(&caller, &ops, request).await?)
 }
@@ -50,8 +71,8 @@ pub(super) async fn prepare(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<PrepareReply>, Failure> {
-    let (PrepareRequest { ops, token }, _charge) =
-        service.receive_json(body, service.write_limit_bytes(&caller)).await?;
+    let body = service.receive_write(&caller, body).await?;
+    let UnparsedPrepare { ops, token } = parse_json(&body)?;
     service.reach(token).await?;
     let request = |writes| Request::Prepare(caller.clone(), writes);
     let Response::Prepared(stamp) = service.ask_to_write(&caller, &ops, request).await? else {
@@ -97,7 +118,7 @@ impl Pinned {
     async fn ask_to_write(
         &self,
         caller: &Caller,
-        ops: &[Operation],
+        ops: &[&RawValue],
         request: impl Fn(Vec<Write>) -> Request,
     ) -> Result<Response, Failure> {
         let request = &request;
@@ -141,7 +162,7 @@ impl Pinned {
         }))
     }
 
-    fn write_limit_bytes(&self, caller: &Caller) -> usize {
+    pub(super) fn write_limit_bytes(&self, caller: &Caller) -> usize {
         if self.app.may_write_tables(&caller.role) { BULK_BYTES } else { TALLIES_BYTES }
     }
 
@@ -150,15 +171,28 @@ impl Pinned {
         BULK_BYTES.min(3 * self.write_limit_bytes(caller))
     }
 
-    fn writes(&self, caller: &Caller, ops: &[Operation]) -> Result<Vec<Write>, Failure> {
+    fn writes(&self, caller: &Caller, ops: &[&RawValue]) -> Result<Vec<Write>, Failure> {
         if ops.is_empty() {
             return Err(Failure::invalid("`ops` is empty; give at least one operation"));
         }
-        let convert = |(index, op): (usize, &Operation)| {
-            self.write(caller, op).map_err(|mut failure| {
+        let mut values = 0;
+        let convert = |(index, op): (usize, &&RawValue)| {
+            let write = parse_json(op.get().as_bytes()).and_then(|op| self.write(caller, &op));
+            let write = write.map_err(|mut failure| {
                 failure.detail.message.insert_str(0, &format!("ops[{index}]: "));
                 failure
-            })
+            })?;
+            if let Write::Table(Edit::Insert { row, .. }) = &write {
+                values += row.len();
+            }
+            if values > VALUES_MAX {
+                let message = format!(
+                    "one write may insert {VALUES_MAX} values, counting the columns that it leaves \
+                     out; send it in smaller parts"
+                );
+                return Err(Failure::new(ErrorCode::TooLarge, message));
+            }
+            Ok(write)
         };
         ops.iter().enumerate().map(convert).collect()
     }

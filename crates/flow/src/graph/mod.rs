@@ -18,7 +18,7 @@ pub use dense_map::DenseMap;
 use foldhash::HashMap;
 pub(crate) use index::{Bag, Index};
 use room::{Bounded, BoundedJoin, Load};
-pub(crate) use room::{Excess, Purpose, ROOM, SharedRoom};
+pub(crate) use room::{Excess, Purpose, ROOM, SharedRoom, proportion_bytes};
 
 use crate::{
     Plan, Row, Value,

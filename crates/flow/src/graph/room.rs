@@ -13,9 +13,9 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use super::{Batch, Graph, Node, NodeId, Tuple};
+use super::{Batch, Graph, Node, NodeId, Sign, Tuple};
 use crate::{
-    Plan, Value,
+    Plan, Row, Value,
     operators::{Join, JoinSize, Meter},
 };
 
@@ -129,13 +129,22 @@ impl Load {
     }
 
     pub fn count<T: Tuple>(&mut self, changes: &Batch<T>) {
-        for (tuple, sign) in changes.iter() {
-            self.rows = sign.applied_to(self.rows);
-            self.bytes = sign.applied_by(tuple.weight_bytes(), self.bytes);
-            let text_bytes = tuple.row().iter().filter_map(Value::text_bytes).sum();
-            self.text_bytes = sign.applied_by(text_bytes, self.text_bytes);
-        }
+        changes.iter().for_each(|(tuple, sign)| self.count_one(tuple, sign));
     }
+
+    fn count_one(&mut self, tuple: &impl Tuple, sign: Sign) {
+        self.rows = sign.applied_to(self.rows);
+        self.bytes = sign.applied_by(tuple.weight_bytes(), self.bytes);
+        let text_bytes = tuple.row().iter().filter_map(Value::text_bytes).sum();
+        self.text_bytes = sign.applied_by(text_bytes, self.text_bytes);
+    }
+}
+
+/// What all the joins that read these `rows` may take together, and still be in proportion to them.
+pub(crate) fn proportion_bytes(rows: impl Iterator<Item = Row>) -> u64 {
+    let mut data = Load::default();
+    rows.for_each(|row| data.count_one(&row, Sign::Added));
+    data.proportion_bytes()
 }
 
 impl<T: Tuple> Bounded<T> {

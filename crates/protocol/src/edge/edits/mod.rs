@@ -261,8 +261,14 @@ impl Edits {
         let plain = stored::encode(&delta);
         // Without the list, later stamps only wait for this one more often. So it refuses no write.
         let listed = may_travel.then(|| with_removals(&removed, &plain));
-        let fits = |it: &Bytes| it.len() <= Stamp::EDIT_BYTES_MAX;
-        let encoding = listed.into_iter().chain([plain]).find(fits).ok_or(Refusal::TooLarge)?;
+        let bytes_max =
+            if may_travel { Stamp::EDIT_BYTES_MAX } else { Stamp::PLAIN_EDIT_BYTES_MAX };
+        let fits = |it: &Bytes| it.len() <= bytes_max;
+        let encoding = listed
+            .into_iter()
+            .chain([plain])
+            .find(fits)
+            .ok_or(Refusal::RowsTooLarge(bytes_max >> 20))?;
         // An author's earlier dots may include those of stamps that were never committed.
         Ok(Prepared { encoding, rests_on: rests_on.intersection(self.seen()) })
     }
