@@ -8,6 +8,7 @@
 | `phone-reads-a-value-of-another-slice` | A sliced view kept one bound for a key: the greatest that any slice's limit called for. | A key has a slot for each limit, and a row points to its own. |
 | `new-phone-is-sent-counts-of-withdrawn-rows` | A feed's bounds only rose. | When a key loses a row, its bound falls to what the other rows need, or goes. Devices keep the greater, as after an edge's restart. |
 | `pack-gives-a-new-reader-a-withdrawn-row` | A pack was named until its tail grew, and a removal adds only a few bytes. | A view's packs are retired when a role gains it, and 30 s after a row has left. |
+| `revoked-table-still-reaches-phones` | A grant that sends unmatched rows passed if the old file had it, though there the role could read the table. | It is spared only for variables that were hidden before too. |
 | `product-of-two-slices-ignores-the-membership` | Only the unsliced sides of a product counted as unmatched. | So does any side beside a sliced one, and a new file must ask for that. |
 
 **Tests.** Those cases, `unreflected_updates_probe_no_count_of_another_slice_and_its_own_only_slowly` and `a_pack_is_retired_half_a_minute_after_a_row_has_left_and_not_otherwise`.

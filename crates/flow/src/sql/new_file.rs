@@ -29,11 +29,14 @@ impl App {
     /// A grant that gives away rows outside its view must say so, unless it gave them before.
     fn check_unmatched(&self, grant: &Grant, old: Option<&Self>) -> Result<(), SqlError> {
         let (role, view) = (&grant.role, grant.relation);
-        let gave = |old: &Self| old.may_read(role, view) && old.has_edition(self.edition(view));
-        if self.unmatched_grants.contains(&(role.clone(), view)) || old.is_some_and(gave) {
+        if self.unmatched_grants.contains(&(role.clone(), view)) {
             return Ok(());
         }
-        let hidden = self.unmatched(view).into_iter().filter(|(id, _)| !self.may_read(role, *id));
+        let old = old.filter(|old| old.may_read(role, view) && old.has_edition(self.edition(view)));
+        // A variable that the role could read was not given away.
+        let gave = |id| old.is_some_and(|old| !old.may_read(role, id));
+        let is_hidden = |&(id, _): &_| !self.may_read(role, id) && !gave(id);
+        let hidden = self.unmatched(view).into_iter().filter(is_hidden);
         let (name, hidden) = (&self[view].name, Vec::from_iter(hidden.map(|(_, name)| name)));
         if hidden.is_empty() {
             return Ok(());

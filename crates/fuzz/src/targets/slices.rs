@@ -31,7 +31,8 @@ impl Story {
     fn play() -> Self {
         let mut cluster = Cluster::resume(&[MemoryStorage::default()]);
         cluster.run(2000);
-        cluster.apply(&library::sliced_sql().replace("GRANT SELECT ON books,", "GRANT SELECT ON"));
+        let sql = library::sliced_sql().replace("GRANT SELECT ON books,", "GRANT SELECT ON");
+        cluster.apply(&(sql + "GRANT SELECT ON browsed TO phone WITH UNMATCHED ROWS;"));
         let mut edits = [1, 2, 3, FOREIGN].map(library::stock).concat();
         edits.extend([1, 2].map(|book| library::reserve("phone-1", book)));
         edits.push(library::reserve("phone-2", FOREIGN));
