@@ -30,7 +30,7 @@ Scripts that used a pact to make a lost total now lose the copy's disk too. One 
 
 ## Cost
 
-- While a book is short, each keeper sends all its marks and totals, at most once a round and about 250 KB/s. The holder sends the marks back to each keeper, to ask whether it may erase them. We did not measure this under load.
+- While a book is short, each keeper sends all its marks, and [the totals that have risen](small-writes-cost-every-total.md), at most once a round and about 250 KB/s. The holder sends the marks back to each keeper, to ask whether it may erase them. We did not measure this under load.
 - With an export, the holder copies the entries of the spool too, just after each copy.
 - A pair folds a batch a round trip later, and its stand-in holds the batch until the next copies.
 - After a start under a pact, totals wait a round trip for a copy. In a cluster of three, a keeper that returns gets no totals until it has the book.

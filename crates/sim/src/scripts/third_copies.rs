@@ -53,6 +53,21 @@ fn a_pair_loses_both_disks_and_its_total_hides_nothing() -> Result<()> {
 }
 
 #[test]
+fn a_copy_that_builds_on_the_last_has_the_totals_that_have_risen() -> Result<()> {
+    let tuning =
+        Tuning { unfolded_bytes: 0, retained_bytes: 0, retained_updates: 0, ..Tuning::default() };
+    let mut world = settled_with(4, tuning)?;
+    let routes = world.spread_a_total_of(2, &[C])?;
+    assert!(world.add_and_visit(3, &[A; 3])? >= Stage::Safe);
+    world.run_for(10_000)?;
+    assert_eq!((world.holders_of_a_copy(), world.carriers()), (vec![D], vec![]));
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.run_for(20_000)?;
+    world.count_on_from_five()
+}
+
+#[test]
 fn a_wiped_pair_folds_nothing_until_it_has_heard_the_holder_of_its_copy() -> Result<()> {
     for restarts in [false, true] {
         let (mut world, routes) = folded_by_two(6, &[C])?;

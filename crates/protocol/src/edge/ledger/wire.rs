@@ -137,9 +137,10 @@ impl Wire for MarksMessage {
             Self::Want(ask) => marks::Message::Want(write(ask)),
             Self::Folded(answer) => marks::Message::Folded(write(answer)),
             Self::Copy(answer) => marks::Message::Copy(write(answer)),
-            Self::Copied { nonce, lacked } => marks::Message::Copied(proto::Copied {
+            Self::Copied { nonce, lacked, held_as } => marks::Message::Copied(proto::Copied {
                 nonce: *nonce,
                 lacked: opaque::write(lacked),
+                held_as: *held_as,
             }),
         })
     }
@@ -153,9 +154,11 @@ impl Wire for MarksMessage {
             marks::Message::Want(ask) => Self::Want(read(ask)?),
             marks::Message::Folded(answer) => Self::Folded(read(answer)?),
             marks::Message::Copy(answer) => Self::Copy(read(answer)?),
-            marks::Message::Copied(it) => {
-                Self::Copied { nonce: it.nonce, lacked: opaque::read(it.lacked)? }
-            }
+            marks::Message::Copied(it) => Self::Copied {
+                nonce: it.nonce,
+                lacked: opaque::read(it.lacked)?,
+                held_as: it.held_as,
+            },
         })
     }
 }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::Combine;
 
-use super::{ClosedSlots, Entries, Slot, Tree};
+use super::{ClosedSlots, Entries, Node, Slot, Tree};
 use crate::{
     EdgeId, Storage,
     edge::{Io, message::Message},
@@ -126,7 +126,21 @@ impl Tree {
             let planned = self.flood.hops.entry(slot).or_default();
             *planned = hops.max(*planned);
         }
-        let levels = self.cells.entries_of(levels);
-        self.hear(&[(self.shape.root(), levels)], disk);
+        levels.retain(|&(slot, level)| level > self.total_at(slot));
+        if self.raise(self.nodes.len() - 1, levels.iter().copied(), |_| {}) {
+            let risen = BTreeMap::from_iter(levels.iter().map(|it| (it.0, self.total_at(it.0))));
+            let risen = self.cells.entries_of(risen.into_iter().collect());
+            self.log(&[(self.shape.root(), risen)], disk);
+        }
+    }
+
+    /// The levels that only the root has. Each new log begins with them, since the root is not stored for their sake.
+    pub(super) fn heard_levels(&mut self) -> Option<(Node, Entries)> {
+        let root = self.nodes.last()?;
+        let is_heard = |&(slot, level): &(Slot, u64)| {
+            level > root.sums.get(slot) && self.cells.combine(slot) == Combine::Max
+        };
+        let levels = Vec::from_iter(root.values.iter().filter(is_heard));
+        (!levels.is_empty()).then(|| (self.shape.root(), self.cells.entries_of(levels)))
     }
 }

@@ -1,5 +1,5 @@
 //! The tree on disk: a record for each node, and a log of what has raised the siblings since.
-//! The log also has the [shares](super::shares) of the nodes that the edge does not hold.
+//! The log also has the [shares](super::shares) of the nodes that the edge does not hold, and flooded [levels](super::levels).
 //!
 //! Invariant: the disk gives each sibling as it is in memory, at every commit. Their sum would keep
 //! reads from going backward too. But if it outlived a ledger, no sibling would ever
@@ -103,8 +103,9 @@ impl Tree {
         let node_bytes: usize = places.into_iter().map(|place| self.save_node(place, disk)).sum();
         disk.delete_prefix(&Space::Heard.key(&[]));
         (self.saving.records, self.saving.log_bytes) = (0, 0);
-        let shares = self.all_shares();
-        self.append(&shares, disk);
+        let mut carried_over = self.all_shares();
+        carried_over.extend(self.heard_levels());
+        self.append(&carried_over, disk);
         self.saving.checkpoint_bytes = node_bytes + self.saving.log_bytes;
     }
 
@@ -205,6 +206,22 @@ mod tests {
 
     use super::*;
     use crate::{Cell, EdgeId, Layout, LedgerId, MemoryStorage, cell::CellList};
+
+    #[test]
+    fn a_flooded_level_is_only_logged_and_outlives_the_log() {
+        let app = Arc::new(App::from_sql("CREATE SET s (k BIGINT);").unwrap());
+        let cell = Cell { tally: app.find("s").unwrap(), lane: Lane::Up, key: 7.into() };
+        let open = |disk: &mut MemoryStorage| {
+            let cells = super::super::Cells::new(app.clone(), 0);
+            Tree::open(cells, &Layout::for_edges(6), EdgeId(0), Tuning::default(), disk).unwrap()
+        };
+        let (mut disk, mut cells) = (MemoryStorage::default(), CellList::default());
+        cells.push(&cell);
+        open(&mut disk).hear_levels(0, &Entries::listed(&cells, &[3]), &mut disk);
+        disk.scan(&Space::Tree.key(&[]), &mut |_, _| panic!("a whole node was stored"));
+        open(&mut disk).empty_log(&mut disk);
+        assert_eq!(open(&mut disk).total(&cell), 3);
+    }
 
     #[test]
     fn a_carriers_sum_of_storage_version_6_is_still_read() {

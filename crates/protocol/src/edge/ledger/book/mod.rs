@@ -54,7 +54,7 @@ use slice::{RecentSlices, Slice};
 use totals::Totals;
 
 /// The longest that folded batches stay on disk.
-const CHECKPOINT_MS: u64 = 5000;
+pub(super) const CHECKPOINT_MS: u64 = 5000;
 
 /// Only this file changes the marks and the folded totals. Each public field is the state of one module
 /// beside it, or is read by all.
@@ -378,7 +378,7 @@ impl Book {
         closed.clear(self.applied_totals.settle());
         closed.clear(&mut self.folded_doubts);
         closed.clear(&mut self.lost_totals);
-        closed.clear(&mut self.third_copy.durable_totals);
+        self.third_copy.forget(closed);
         self.recent = RecentSlices::default();
         self.withheld.forget(closed);
         self.orphans.forget(closed);

@@ -35,6 +35,8 @@ pub(in crate::edge::ledger) struct GivenUp {
     pub book: Book,
     /// How far each keeper has come, in this era and in its current session.
     pub checks: BTreeMap<EdgeId, Check>,
+    /// A nonce, by which a [third copy](super::third_copy) says that it builds on this book.
+    pub name: Option<u64>,
 }
 
 pub(in crate::edge::ledger) struct Check {
@@ -58,15 +60,16 @@ pub(in crate::edge) enum MarksMessage {
     Want(FoldedAsk),
     /// The answer to that.
     Folded(Box<FoldedAnswer>),
-    /// From a keeper: "Keep this [third copy](super::third_copy)."
+    /// From a keeper: "Keep this [third copy](super::third_copy)." A generation other than 0 names the
+    /// holder's book, and the totals that this is known to have are left out.
     Copy(Box<FoldedAnswer>),
-    /// "I have it", or "I have these marks, which it lacks."
-    Copied { nonce: u64, lacked: Vec<(WriterId, Span)> },
+    /// "I have it, in this book", or "I have these marks, which it lacks", or "I no longer have that book."
+    Copied { nonce: u64, lacked: Vec<(WriterId, Span)>, held_as: Option<u64> },
 }
 
 impl From<Book> for GivenUp {
     fn from(book: Book) -> Self {
-        Self { book, checks: BTreeMap::new() }
+        Self { book, checks: BTreeMap::new(), name: None }
     }
 }
 
@@ -177,8 +180,8 @@ impl Ledgers {
                 self.fold_all(ledger, tree, io);
             }
             (MarksMessage::Copy(copy), ..) => self.on_copy(from, &copy, tree, io),
-            (MarksMessage::Copied { nonce, lacked }, ..) => {
-                self.on_copied(from, ledger, nonce, lacked.into_iter().collect(), io)
+            (MarksMessage::Copied { nonce, lacked, held_as }, ..) => {
+                self.on_copied(from, ledger, nonce, lacked.into_iter().collect(), held_as, io)
             }
             _ => {}
         }

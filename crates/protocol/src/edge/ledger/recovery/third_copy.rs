@@ -11,7 +11,7 @@
 //! - What is folded with no third disk is *bare*. Totals wait at the barrier until a copy has it.
 //! - The keeper that is left out folds nothing that a copy lacks: see [`Book::mind_pact`].
 //!
-//! Cost: nothing while three keepers fold. Then all the marks and totals, once a round at most.
+//! Cost: nothing while three keepers fold. Then all the marks, and the totals that have risen, once a round at most.
 
 use std::{
     cmp::Reverse,
@@ -29,12 +29,12 @@ use crate::{
         Io,
         ledger::{
             FoldedAnswer, FoldedAsk, Ledgers, Offered,
-            book::{Book, marks::Marks, pending_log::PendingLog},
+            book::{Book, CHECKPOINT_MS, marks::Marks, pending_log::PendingLog},
             loss::past::Past,
         },
         links::Session,
         message::{Message, Topic},
-        tree::{Cells, Entries, Tree, Vector},
+        tree::{Cells, ClosedSlots, Entries, Tree, Vector},
         tuning::{RETRY_MS, ROUND_MS},
     },
     storage::Space,
@@ -44,6 +44,8 @@ use crate::{
 const DISKS: usize = Layout::KEEPERS as usize;
 /// The pause after a copy is a millisecond for so many marks, which makes about 250 KB/s.
 const MARKS_PER_MS: usize = 10;
+/// And one for so many totals, up to a keeper's pause between checkpoints. The holder stores them all each time.
+const TOTALS_PER_MS: usize = 25;
 /// How many of the partner's answers are remembered. One that is forgotten is asked for again.
 const PARTNERS_MAX: usize = 1 << 14;
 
@@ -77,6 +79,9 @@ struct Sent {
     nonce: u64,
     generation: u64,
     marks: Marks,
+    totals: Vector<u64>,
+    /// The holder's book that it builds on, or once confirmed, that has it.
+    held_as: Option<u64>,
     bare_from: Option<u64>,
     lost_at: Millis,
 }
@@ -97,6 +102,11 @@ impl ThirdCopy {
             cells.resolve(&totals).for_each(|(slot, it)| *copy.durable_totals.entry(slot) = it);
         }
         Ok(copy)
+    }
+
+    pub fn forget(&mut self, closed: &ClosedSlots) {
+        closed.clear(&mut self.durable_totals);
+        self.kept.iter_mut().chain(&mut self.sent).for_each(|it| closed.clear(&mut it.totals));
     }
 
     pub fn note_copied_by_partner(&mut self, id: BatchId) {
@@ -272,7 +282,19 @@ impl Ledgers {
         answer.applied = Marks::default();
         let (marks, bare_from) = (answer.marks.clone(), book.third_copy.bare_from.take());
         let lost_at = io.now + RETRY_MS + io.links.patience_ms();
-        book.third_copy.sent = Some(Sent { holder, nonce, generation, marks, bare_from, lost_at });
+        let copy = &mut book.third_copy;
+        copy.send_at += CHECKPOINT_MS.min((answer.totals.capacity() / TOTALS_PER_MS) as Millis);
+        let mut totals = Vector::default();
+        tree.cells.resolve(&answer.totals).for_each(|(slot, total)| *totals.entry(slot) = total);
+        let base = copy.kept.as_ref().filter(|it| it.holder == holder && it.held_as.is_some());
+        if let Some(base) = base {
+            let risen = totals.iter().filter(|&(slot, total)| total > base.totals.get(slot));
+            answer.totals = tree.cells.entries_of(risen.collect());
+        }
+        let held_as = base.and_then(|it| it.held_as);
+        answer.generation = held_as.unwrap_or(0);
+        copy.sent =
+            Some(Sent { holder, nonce, generation, marks, totals, held_as, bare_from, lost_at });
         io.links.withdraw(holder.0, Topic::GivenUp(ledger));
         io.send(holder.0, Message::Marks(ledger, MarksMessage::Copy(answer.into())));
     }
@@ -301,35 +323,46 @@ impl Ledgers {
         }
         let held =
             self.given_up.entry(ledger).or_insert_with(|| Book::new(ledger, vec![], 0, io).into());
-        let book = &mut held.book;
+        let (book, held_as) = (&mut held.book, *held.name.get_or_insert_with(|| io.links.nonce()));
+        // The book that had the other totals has been erased since.
+        if ![0, held_as].contains(&copy.generation) {
+            let answer =
+                MarksMessage::Copied { nonce: copy.ticket, lacked: Vec::new(), held_as: None };
+            return io.send(from, Message::Marks(ledger, answer));
+        }
         let has_news = copy.marks.iter().any(|(it, span)| !book.has_folded(it, span.run()));
         let ahead = if has_news { book.marks_ahead_of(copy) } else { Vec::new() };
-        if has_news && ahead.is_empty() {
+        // At equal marks a clone may have made a total greater, and that will not be sent again.
+        let (mut totals, mut has_risen) = (book.folded_totals(), false);
+        for (slot, total) in tree.cells.resolve(&copy.totals) {
+            has_risen |= total > totals.get(slot);
+            *totals.entry(slot) = total.max(totals.get(slot));
+        }
+        if (has_news || has_risen) && ahead.is_empty() {
             book.spool_adopted(&copy.marks, &PendingLog::default(), &mut tree.cells, io);
             for (writer, span) in copy.marks.iter() {
                 if !book.has_folded(writer, span.run()) {
                     book.add_folded(writer, span);
                 }
             }
-            let mut totals = book.folded_totals();
-            for (slot, total) in tree.cells.resolve(&copy.totals) {
-                *totals.entry(slot) = total.max(totals.get(slot));
-            }
             book.set_folded_totals(totals);
             book.checkpoint(&mut tree.cells, io.disk);
             held.checks.clear();
         }
-        let answer = MarksMessage::Copied { nonce: copy.ticket, lacked: ahead };
+        let answer =
+            MarksMessage::Copied { nonce: copy.ticket, lacked: ahead, held_as: Some(held_as) };
         io.send(from, Message::Marks(ledger, answer));
     }
 
-    /// A holder has all of a copy, unless that `lacked` some of what it had before.
+    /// A holder has all of a copy, unless that `lacked` some of what it had before, or built on
+    /// another book than the one that is `held_as`.
     pub(super) fn on_copied(
         &mut self,
         from: EdgeId,
         ledger: LedgerId,
         nonce: u64,
         lacked: Marks,
+        held_as: Option<u64>,
         io: &Io,
     ) {
         let Some(book) = self.books.get_mut(&ledger) else { return };
@@ -339,9 +372,12 @@ impl Ledgers {
         let Some(sent) = copy.sent.take_if(|it| (it.holder, it.nonce) == (holder, nonce)) else {
             return;
         };
-        if lacked.is_empty() {
+        if sent.held_as.is_some() && sent.held_as != held_as {
+            sent.bare_from.into_iter().for_each(|it| copy.note_bare(it));
+            (copy.kept, copy.send_at) = (None, io.now);
+        } else if lacked.is_empty() {
             copy.failures.remove(&from);
-            if copy.kept.insert(sent).bare_from.is_some() {
+            if copy.kept.insert(Sent { held_as, ..sent }).bare_from.is_some() {
                 book.plan_checkpoint(io.now);
             }
         } else if can_cover {
