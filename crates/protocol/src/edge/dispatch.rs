@@ -173,10 +173,11 @@ impl Edge {
                 }
                 edits.unsettled.on_hello(from, hello.calm);
                 roll_call.on_stage(from, hello.roll_call, io.disk);
+                self.neighbours.on_hello(from, &hello.unreached);
                 self.reports.on_hello(from, &hello, tree, io);
                 // The first answer brings the totals too, and only after their batches.
                 if !self.identity.catching_up || self.catch_up.has_an_answer() {
-                    self.reports.compare(from, &hello, tree, io);
+                    self.reports.compare(from, &hello, &self.neighbours, tree, io);
                 }
                 if let Some(sent_after) = io.links.sent_after(from) {
                     self.clocks.on_hello(&hello.date_votes, &amendments.charter.layout, sent_after);

@@ -25,8 +25,9 @@ impl Edge {
             roll_call: self.state.roll_call.stage(),
             watches: nodes
                 .into_iter()
-                .map(|node| self.reports.watch(node, session, tree, now))
+                .map(|node| self.reports.watch(node, to, session, tree, now))
                 .collect(),
+            unreached: tree.unreached_digests(to, &self.neighbours),
             progress,
             is_caught_up: !self.identity.catching_up,
             gathered_digest: self.catch_up.gathered.digest(),
@@ -45,6 +46,9 @@ impl Edge {
         let has_just_started = now < self.opened_at + SILENCE_MS;
         self.silences.on_round(has_just_started, &self.neighbours, &self.links, now);
         self.neighbours.choose(&self.links, now);
+        self.neighbours.choose_second_contacts(&self.silences, &self.links, now);
+        let reporters = self.neighbours.reporters(&self.state.tree.shape, &self.links, now);
+        self.reports.forget_former(&Vec::from_iter(reporters));
         let mut needed = self.neighbours.needed();
         needed.extend(self.neighbours.probes());
         needed.extend(self.neighbours.handing_over.iter().filter(|_| self.identity.catching_up));

@@ -215,6 +215,8 @@ pub(super) struct Hello {
     /// Of the totals that both hold, if the sender's have stopped changing.
     pub totals_digest: Option<u64>,
     pub watches: Vec<Watch>,
+    /// The subtrees in which the sender has no contact, each with a digest of its totals.
+    pub unreached: Vec<(Node, u64)>,
     pub roll_call: CallStage,
     pub progress: Progress,
     pub is_caught_up: bool,

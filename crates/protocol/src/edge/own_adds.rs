@@ -10,9 +10,10 @@
 //! Devices are sent the levels of its sets, flags, maxima and minima, once those are safe.
 //!
 //! The overlay is emptied once all its adds are folded. By then the keepers' totals have overtaken it,
-//! unless a prior counted writes that have since lost every copy.
+//! unless a prior counted writes that have since lost every copy, or that are across a split. So what they have
+//! not overtaken stays until no edge is silent. It may hide adds meanwhile, and the edge is then not current.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use driftwood_flow::Combine;
 use serde::{Deserialize, Serialize};
@@ -22,7 +23,7 @@ use super::{
     ledger::Ledgers,
     tree::{ClosedSlots, Entries, Node, Scope, Slot, Tree},
 };
-use crate::{Epoch, LedgerId, Storage, Updates, batch::BatchId};
+use crate::{Epoch, LedgerId, Millis, Storage, Updates, batch::BatchId};
 
 /// A stamp with more prior totals than this, which is 512 KB, has only those of the root.
 const PRIORS_MAX: usize = 1 << 16;
@@ -67,12 +68,23 @@ pub(super) struct OwnAdd {
 
 #[derive(Default)]
 pub(super) struct OwnAdds {
-    /// Rounds since the overlay last rose, in which this edge has held none of its adds.
+    /// Rounds since the overlay last rose, in which this edge has held none of its adds, and missed no edge.
     folded_rounds: u32,
     /// What reads saw when the latest stamps were prepared here. That is more than their priors may say.
     prepared: VecDeque<(BatchId, Baseline)>,
     prepared_priors: usize,
     unsafe_levels: UnsafeLevels,
+    /// As of the last round.
+    margins: BTreeMap<Slot, Margin>,
+    hiding_since: Option<Millis>,
+}
+
+/// By how much reads of a sum stand above the tree.
+#[derive(Clone, Copy, Default)]
+struct Margin {
+    amount: u64,
+    /// When the tree first rose by more than reads did. The bound may count that rise, or hide it.
+    shrunk_at: Option<Millis>,
 }
 
 /// Levels in the overlay that are safe once the first `batches` that this edge took are.
@@ -181,6 +193,25 @@ impl Baseline {
 impl OwnAdds {
     pub fn forget(&mut self, closed: &ClosedSlots) {
         self.unsafe_levels.levels.retain(|&(slot, _)| !closed.contains(slot));
+        self.margins.retain(|&slot, _| !closed.contains(slot));
+    }
+
+    /// Since when some bound may have hidden adds that the tree has.
+    pub fn hiding_since(&self) -> Option<Millis> {
+        self.hiding_since
+    }
+
+    fn measure_margins(&mut self, tree: &Tree, now: Millis) {
+        let before = std::mem::take(&mut self.margins);
+        for (slot, shown) in
+            tree.shown_beyond().filter(|it| tree.cells.combine(it.0) == Combine::Sum)
+        {
+            let (amount, old) =
+                (shown - tree.total_at(slot), before.get(&slot).copied().unwrap_or_default());
+            let shrunk_at = old.shrunk_at.or((amount < old.amount).then_some(now));
+            self.margins.insert(slot, Margin { amount, shrunk_at });
+        }
+        self.hiding_since = self.margins.values().filter_map(|it| it.shrunk_at).min();
     }
 
     /// Notes a stamp that has just been prepared here, as it will most likely be committed here too.
@@ -296,12 +327,19 @@ impl OwnAdds {
     }
 
     /// Spreads the safe levels, and empties the overlay if that is due.
-    pub fn on_round(&mut self, ledgers: &mut Ledgers, tree: &mut Tree, io: &mut Io) {
+    pub fn on_round(
+        &mut self,
+        misses_edges: bool,
+        ledgers: &mut Ledgers,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
         tree.send_levels(io);
+        self.measure_margins(tree, io.now);
         if !tree.has_overlay() || ledgers.awaits_overlaid() {
             return;
         }
-        self.folded_rounds += 1;
+        self.folded_rounds = if misses_edges { 0 } else { self.folded_rounds + 1 };
         if tree.is_overlay_ahead() {
             // A book that is not yet whole would take a total that it lacks for a sign of lost disks.
             if self.folded_rounds <= REPORTING_ROUNDS || !ledgers.are_all_publishing() {

@@ -43,6 +43,7 @@ pub(crate) struct More {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Alternatives {
     /// Further edges, each with a run of it that had all of `edits` but for the `unconfirmed`.
+    /// The issuer comes first, if only its overlay shows some of the token's levels.
     pub holders: Vec<(EdgeId, [u8; 8])>,
     pub unconfirmed: DotSet,
     /// The token's levels are those of the edge that stamped this batch, and may count writes that

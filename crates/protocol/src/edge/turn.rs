@@ -103,7 +103,8 @@ impl Edge {
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let State { ledgers, tree, own_adds, views, edits, .. } = &mut self.state;
         tree.settle(io.disk);
-        own_adds.on_round(ledgers, tree, io);
+        own_adds.on_round(!self.silences.is_empty(), ledgers, tree, io);
+        ledgers.date_holds(io);
         ledgers.save_copies(io.disk);
         edits.news.on_round();
         edits.safe.on_round();
@@ -209,10 +210,19 @@ impl Edge {
         self.reports.poll(tree, now);
         self.lag.poll(edits.seen(), io.links, now);
         let unproven_since = self.currency.late_since(&self.neighbours, io.links, now);
-        let late_since = self.lag.late_since(now).into_iter().chain(unproven_since).min();
+        let late_since = self
+            .lag
+            .late_since(now)
+            .into_iter()
+            .chain(unproven_since)
+            .chain(ledgers.hiding_since())
+            .min();
         self.reports.ages.poll(late_since, &self.neighbours);
         if is_new_round {
             ledgers.send_summaries(&self.neighbours, tree, io);
+            if !self.identity.catching_up && ledgers.are_all_publishing() {
+                self.reports.ask_watchers(&self.neighbours, tree, io);
+            }
         }
         self.reports.send_due(is_new_round, &self.neighbours, tree, io);
     }

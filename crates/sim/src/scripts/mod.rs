@@ -34,6 +34,7 @@ mod stand_ins;
 mod tables;
 mod third_copies;
 mod tokens;
+mod uneven_splits;
 mod waits;
 mod waves;
 mod whole;

@@ -51,7 +51,7 @@ pub(in crate::edge) fn extend(
     let revision = state.revision();
     token.more.edits = abridge(state.edits.seen(), (identity.seat, revision));
     if std::mem::take(&mut token.more.alternatives).counted.is_some() {
-        token.levels.iter_mut().for_each(|(cell, level)| *level = state.tree.total(cell));
+        token.levels.iter_mut().for_each(|(cell, level)| *level = level_shown(cell, state));
     }
     match token.more.edits {
         Some(_) => {
@@ -64,8 +64,13 @@ pub(in crate::edge) fn extend(
     let is_listed = token.totals.is_none() && token.more.batch.is_none();
     match cells.filter(|_| is_listed) {
         Some(cells) if can_list(token.levels.keys().chain(cells)) => {
-            let open = cells.iter().filter(|cell| !state.tree.cells.is_closed(cell));
-            token.levels.extend(open.map(|cell| (cell.clone(), state.tree.total(cell))));
+            token.levels.extend(cells.iter().map(|cell| (cell.clone(), level_shown(cell, state))));
+            // No report brings what only the overlay shows, so the next edge must ask this one.
+            let mut slots = token.levels.keys().filter_map(|cell| state.tree.cells.find(cell));
+            if slots.any(|slot| state.tree.shown_at(slot) > state.tree.total_at(slot)) {
+                let holder = (identity.seat, links.run().to_le_bytes());
+                token.more.alternatives.holders.insert(0, holder);
+            }
         }
         _ => {
             token.levels.clear();
@@ -77,6 +82,11 @@ pub(in crate::edge) fn extend(
         }
     }
     token
+}
+
+/// A closed day is later than any count of it, so only an edge that has closed it too has reached that.
+fn level_shown(cell: &Cell, State { tree, .. }: &State) -> u64 {
+    if tree.cells.is_closed(cell) { u64::MAX } else { tree.total(cell) }
 }
 
 /// The peers that have all of `seen`, but for a few dots that can be listed.
@@ -110,7 +120,7 @@ pub(super) fn of_write(
     let mut token = extend(ReadToken::default(), Some(&cells), identity, state, links);
     // No edge shows those without the edits that they rest on, unless these are lost.
     token.seen.merge(&dots.difference(state.edits.seen()));
-    let unshown = levels.iter().filter(|&(cell, &level)| state.tree.total(cell) < level);
+    let unshown = levels.iter().filter(|&(cell, &level)| level_shown(cell, state) < level);
     if can_list(unshown.clone().map(|(cell, _)| cell)) {
         let batch = batch.filter(|_| unshown.clone().next().is_some());
         token.levels.extend(unshown.map(|(cell, &level)| (cell.clone(), level)));
@@ -233,15 +243,18 @@ impl OpenReach {
             self.token.more.edits = None;
         }
         let is_unreflected = |it: &BatchId| !reflected.0.contains(it) && !has_counted(*it, state);
-        let has_level = |(cell, level): (&Cell, u64)| {
-            state.tree.total(cell) >= level || state.tree.cells.is_closed(cell)
-        };
+        let has_level = |(cell, level): (&Cell, u64)| level_shown(cell, state) >= level;
         let ReadToken { version, seen, levels, more, .. } = &self.token;
         let (mut has_levels, mut batch) =
             (levels.iter().map(|(cell, &level)| (cell, level)).all(has_level), more.batch);
         if !has_levels && let Some((counted, lower)) = &more.alternatives.counted {
             let lower = lower.iter().copied().map(u64::from_le_bytes);
             (has_levels, batch) = (levels.keys().zip(lower).all(has_level), Some(*counted));
+        }
+        let has_the_rest =
+            *version <= state.amendments.version.id() && state.edits.seen().covers(seen);
+        if !has_levels {
+            self.has_heard_a_holder(identity.seat, catch_up, state, io);
         }
         if let Some(batch) = batch.map(BatchId::from).filter(is_unreflected) {
             if self.ask_at <= io.now {
@@ -253,12 +266,7 @@ impl OpenReach {
             }
             return Err(Refusal::BehindToken);
         }
-        let has_version = *version <= state.amendments.version.id();
-        if has_version && has_levels && state.edits.seen().covers(seen) {
-            Ok(())
-        } else {
-            Err(Refusal::BehindToken)
-        }
+        if has_levels && has_the_rest { Ok(()) } else { Err(Refusal::BehindToken) }
     }
 
     /// Whether this edge has the token's edits by the word of an edge other than its issuer. If not, it

@@ -241,9 +241,7 @@ fn sort(
         }
     }
     // No read will ever show the others, so no read token may wait for them.
-    levels.retain(|cell, _| {
-        state.tree.cells.is_live(cell.tally) && !state.tree.cells.is_closed(cell)
-    });
+    levels.retain(|cell, _| state.tree.cells.is_live(cell.tally));
     Ok((edits, updates))
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::Links;
+use super::{Links, Silences};
 use crate::{
     EdgeId, Layout, Millis,
     edge::tree::{Node, Shape},
@@ -55,6 +55,13 @@ pub(in crate::edge) struct Sibling {
     pub edges: Vec<EdgeId>,
     /// The one of them that is in use.
     pub contact: Option<EdgeId>,
+    /// A live one that the contact does not hear, and whose counts it may therefore lack.
+    second_contact: Option<EdgeId>,
+    /// The edges that keep a ledger with the preferred one, and whether to link to them since it hears none.
+    mates_of_preferred: Vec<EdgeId>,
+    is_preferred_alone: bool,
+    /// This edge's mates that have no contact there.
+    unreached_by: BTreeSet<EdgeId>,
     probed: usize,
     /// Rounds in a row in which it has had no contact.
     silent_rounds: usize,
@@ -77,7 +84,20 @@ impl Neighbours {
             // Edges at the same place in two subtrees choose each other: even load, half the links.
             let place = usize::from(me.0) % edges.len();
             edges.rotate_left(place);
-            Sibling { node, edges, contact: None, probed: 0, silent_rounds: 0 }
+            let ledgers = shape.ledgers_under(node).map(|ledger| layout.keepers(ledger));
+            let keepers = ledgers.filter(|keepers| keepers.contains(&edges[0])).flatten();
+            let mates_of_preferred = keepers.copied().filter(|&it| it != edges[0]).collect();
+            Sibling {
+                node,
+                edges,
+                contact: None,
+                second_contact: None,
+                mates_of_preferred,
+                is_preferred_alone: false,
+                unreached_by: BTreeSet::new(),
+                probed: 0,
+                silent_rounds: 0,
+            }
         };
         let mates = BTreeSet::from_iter(keepers.copied().filter(|&edge| edge != me));
         let siblings = Vec::from_iter(shape.siblings(me).map(sibling));
@@ -125,6 +145,56 @@ impl Neighbours {
         }
     }
 
+    /// Once a round: finds a way around each contact that is cut off from a part of its subtree.
+    pub fn choose_second_contacts(&mut self, silences: &Silences, links: &Links, now: Millis) {
+        for sibling in &mut self.siblings {
+            let (contact, preferred) = (sibling.contact, sibling.edges[0]);
+            let is_missed =
+                |&edge: &EdgeId| contact.is_some_and(|it| silences.is_missed_by(it, edge));
+            sibling.second_contact =
+                links.alive(now).filter(is_missed).find(|edge| sibling.edges.contains(edge));
+            // In a large split many edges are alone, and further links would only slow it down.
+            sibling.is_preferred_alone = contact == Some(preferred)
+                && sibling.mates_of_preferred.iter().all(is_missed)
+                && !silences.is_split_at(preferred);
+        }
+    }
+
+    /// Notes in which subtrees the sender of a hello has no contact.
+    pub fn on_hello(&mut self, from: EdgeId, unreached: &[(Node, u64)]) {
+        for sibling in self.siblings.iter_mut().filter(|_| self.mates.contains(&from)) {
+            match unreached.iter().any(|it| it.0 == sibling.node) {
+                true => sibling.unreached_by.insert(from),
+                false => sibling.unreached_by.remove(&from),
+            };
+        }
+    }
+
+    /// Whether neither this edge nor a live mate has a contact under `node`, so that no report brings news of it.
+    pub fn is_out_of_reach(&self, node: Node, shape: &Shape, links: &Links, now: Millis) -> bool {
+        self.siblings.iter().filter(|it| it.node == node && it.contact.is_none()).any(|sibling| {
+            self.stand_in(sibling, shape, links, now)
+                .is_none_or(|it| sibling.unreached_by.contains(&it))
+        })
+    }
+
+    /// The mate that reports a silent subtree: at best one that reaches it.
+    fn stand_in(
+        &self,
+        sibling: &Sibling,
+        shape: &Shape,
+        links: &Links,
+        now: Millis,
+    ) -> Option<EdgeId> {
+        let can_report =
+            |&mate: &EdgeId| links.is_alive(mate, now) && shape.holds(mate, sibling.node);
+        self.mates
+            .iter()
+            .copied()
+            .filter(can_report)
+            .min_by_key(|it| sibling.unreached_by.contains(it))
+    }
+
     /// Whether a subtree has no contact, and the burst of probes for another is over. Members need none.
     pub fn has_given_up(&self, sibling: &Sibling) -> bool {
         let others = sibling.edges.iter().filter(|edge| !self.members.contains(edge)).count();
@@ -140,9 +210,10 @@ impl Neighbours {
         links: &Links,
         now: Millis,
     ) -> impl Iterator<Item = (Node, EdgeId)> {
-        self.siblings.iter().filter_map(move |&Sibling { node, contact, .. }| {
-            let can_report = |&mate: &EdgeId| links.is_alive(mate, now) && shape.holds(mate, node);
-            Some((node, contact.or_else(|| self.mates.iter().copied().find(can_report))?))
+        self.siblings.iter().flat_map(move |sibling| {
+            let first = sibling.contact.or_else(|| self.stand_in(sibling, shape, links, now));
+            let second = sibling.second_contact.filter(|&it| Some(it) != first);
+            first.into_iter().chain(second).map(|edge| (sibling.node, edge))
         })
     }
 
@@ -160,7 +231,9 @@ impl Neighbours {
     /// The links that this edge keeps up.
     pub fn needed(&self) -> BTreeSet<EdgeId> {
         let contacts = self.siblings.iter().filter_map(|sibling| sibling.contact);
-        self.members.iter().copied().chain(contacts).collect()
+        let alone = self.siblings.iter().filter(|sibling| sibling.is_preferred_alone);
+        let beyond = alone.flat_map(|sibling| &sibling.mates_of_preferred);
+        self.members.iter().chain(beyond).copied().chain(contacts).collect()
     }
 
     /// Allows as many probes as at the start of a silence.

@@ -1,6 +1,6 @@
 //! Which edges are silent, of those to which this one has no link.
 //!
-//! It is hearsay, and only decides whom an edge [leaves out](crate::edge::quorum). Each hello lists
+//! It is hearsay, and only decides whom an edge [leaves out](crate::edge::quorum), where it seeks totals, and how long it waits for them. Each hello lists
 //! the edges that its sender misses, and passes on what others have said for a few more hops. So a
 //! report dies out some rounds after its edge is back.
 //!
@@ -50,6 +50,19 @@ impl Silences {
 
     pub fn has(&self, edge: EdgeId) -> bool {
         self.known.contains_key(&edge)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.known.is_empty()
+    }
+
+    pub fn is_missed_by(&self, peer: EdgeId, edge: EdgeId) -> bool {
+        self.reports.get(&peer).is_some_and(|silent| silent.contains_key(&edge))
+    }
+
+    /// Whether `peer` misses more edges than it can list.
+    pub fn is_split_at(&self, peer: EdgeId) -> bool {
+        self.reports.get(&peer).is_some_and(|silent| silent.len() >= LISTED_MAX)
     }
 
     /// What to put in a hello.

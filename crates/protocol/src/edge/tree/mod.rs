@@ -52,7 +52,7 @@ use vector::Counts;
 pub(super) use vector::{SlotSet, Vector};
 pub(super) use waves::Step;
 
-use super::Tuning;
+use super::{Tuning, links::Neighbours};
 use crate::{Cell, EdgeId, Layout, LedgerId, OpenError, Storage, cell::mix};
 
 pub(super) struct Tree {
@@ -343,6 +343,13 @@ impl Tree {
     /// A digest of the root's totals.
     pub fn root_digest(&mut self) -> u64 {
         self.digests(self.shape.root()).1
+    }
+
+    /// A digest of each sibling that has no contact, if `peer` holds it too.
+    pub fn unreached_digests(&mut self, peer: EdgeId, neighbours: &Neighbours) -> Vec<(Node, u64)> {
+        let silent = neighbours.siblings.iter().filter(|it| it.contact.is_none()).map(|it| it.node);
+        let shared = Vec::from_iter(silent.filter(|&node| self.shape.holds(peer, node)));
+        shared.into_iter().map(|node| (node, self.digests(node).1)).collect()
     }
 
     /// A digest of all that `peer` holds too.

@@ -5,7 +5,7 @@
 //! total from before the add existed. Readers see the greater of such a bound and the tree.
 //!
 //! Invariant: no bound on a sum is gossiped. Bounds [join the tree](Tree::absorb_overlay) only once this edge has
-//! let go of their adds, and only if the keepers' totals have not overtaken them.
+//! let go of their adds and misses no edge, and only if the keepers' totals have not overtaken them.
 //!
 //! No device is sent a bound on a sum. A cell that merges by max, as a set's does, is written as an
 //! absolute level, which can double or hide nothing. Devices and [other edges](super::levels) are sent that [once it is safe](Tree::release_level).

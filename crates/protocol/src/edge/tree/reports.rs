@@ -3,7 +3,8 @@
 //! An edge *watches* each sibling node at one other edge, which reports the entries that changed
 //! in an interval of its own ticks, as absolute values. Every report is merged. The watcher's
 //! hellos acknowledge the intervals that follow on without a gap, and the rest are sent again.
-//! Once totals stop changing, digests on every link find whatever all that has missed.
+//! Once totals stop changing, digests on every link find whatever all that has missed. Those of a
+//! subtree that is out of reach have stopped, whatever the load.
 //!
 //! Reports go once a round. Those of a busy edge go in [waves](super::waves), as [streams](super::streams).
 
@@ -36,6 +37,8 @@ const OVERDUE_MS: u64 = 2 * ROUND_MS;
 const COMPARISONS_PER_ROUND: u32 = 1;
 /// A watcher that is so many rounds behind gets one report in that many, and its queues stay short.
 const WINDOW: u32 = 3;
+/// So often a new watcher is asked for its totals, since a question or its answer may be lost.
+const WATCHER_QUESTIONS: u8 = 2;
 
 #[derive(Debug)]
 pub(in crate::edge) struct Watch {
@@ -74,11 +77,11 @@ pub(in crate::edge) struct Report {
 
 #[derive(Default)]
 pub(in crate::edge) struct Reports {
-    /// For each sibling node, how far its latest reporter has come.
-    watching: BTreeMap<Node, (Session, u32)>,
+    /// For each sibling node, how far its latest reporters have come.
+    watching: BTreeMap<(Node, EdgeId), (Session, u32)>,
     watchers: BTreeMap<(EdgeId, Node), Watcher>,
     /// The two ends of streams: for the nodes that it watches, and for those that it reports.
-    models: BTreeMap<Node, Model>,
+    models: BTreeMap<(Node, EdgeId), Model>,
     streams: BTreeMap<Node, Stream>,
     waves: Waves,
     /// What a wave has asked of this turn.
@@ -87,6 +90,8 @@ pub(in crate::edge) struct Reports {
     quiet_at: Millis,
     /// How many it has begun in this round.
     comparisons: u32,
+    /// The peers that it has lately asked. One that has less than this edge must not take every turn.
+    compared_at: BTreeMap<EdgeId, Millis>,
     /// How often it has asked for shares.
     share_questions: usize,
     pub ages: Ages,
@@ -105,11 +110,27 @@ struct Watcher {
     owed_rounds: u32,
     /// When it sent its last hello, on its clock.
     hello_sent_at: Millis,
+    /// Above 0 if it began with other totals of this edge's ledger, which may be higher.
+    questions_left: u8,
 }
 
 impl Reports {
-    pub fn watch(&mut self, node: Node, session: Session, tree: &mut Tree, now: Millis) -> Watch {
-        let (known, up_to) = self.watching.entry(node).or_insert((session, 0));
+    /// Forgets the reporters that others have replaced.
+    pub fn forget_former(&mut self, reporters: &[(Node, EdgeId)]) {
+        self.watching
+            .retain(|key, _| reporters.contains(key) || reporters.iter().all(|it| it.0 != key.0));
+        self.models.retain(|key, _| self.watching.contains_key(key));
+    }
+
+    pub fn watch(
+        &mut self,
+        node: Node,
+        at: EdgeId,
+        session: Session,
+        tree: &mut Tree,
+        now: Millis,
+    ) -> Watch {
+        let (known, up_to) = self.watching.entry((node, at)).or_insert((session, 0));
         if std::mem::replace(known, session) != session {
             *up_to = 0;
         }
@@ -133,16 +154,50 @@ impl Reports {
         hello.watches.iter().for_each(|watch| self.on_watch(from, watch, tree, io));
     }
 
-    /// Asks for the totals of a hello's sender, if both edges are at rest and their digests differ.
-    pub fn compare(&mut self, from: EdgeId, hello: &Hello, tree: &mut Tree, io: &mut Io) {
+    /// Asks for the totals of a hello's sender, where both edges are at rest and their digests differ.
+    pub fn compare(
+        &mut self,
+        from: EdgeId,
+        hello: &Hello,
+        neighbours: &Neighbours,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        if self.comparisons >= COMPARISONS_PER_ROUND || io.links.is_receiving(from, Topic::Totals) {
+            return;
+        }
+        let mut nodes = Vec::new();
         if let Some(theirs) = hello.totals_digest
-            && self.comparisons < COMPARISONS_PER_ROUND
-            && !io.links.is_receiving(from, Topic::Totals)
             && self.digest(from, tree, io.now).is_some_and(|mine| mine != theirs)
         {
+            nodes = tree.describe(from);
+        } else if !self.compared_at.contains_key(&from) {
+            for &(node, theirs) in &hello.unreached {
+                if neighbours.is_out_of_reach(node, &tree.shape, io.links, io.now)
+                    && tree.digests(node).1 != theirs
+                {
+                    nodes.push((node, tree.digests_to_ask(node)));
+                }
+            }
+        }
+        if !nodes.is_empty() {
             io.note("totals_compared");
             self.comparisons += 1;
-            io.send(from, Message::Compare(tree.describe(from)));
+            self.compared_at.insert(from, io.now);
+            io.send(from, Message::Compare(nodes));
+        }
+    }
+
+    /// Once a round: asks a new watcher for its totals of this edge's ledger, if a mate is silent. That one
+    /// may have published more than this edge has counted, which would hide what it counts next.
+    pub fn ask_watchers(&mut self, neighbours: &Neighbours, tree: &mut Tree, io: &mut Io) {
+        if neighbours.mates.iter().all(|&mate| io.links.is_alive(mate, io.now)) {
+            return self.watchers.values_mut().for_each(|watcher| watcher.questions_left = 0);
+        }
+        let unasked = self.watchers.iter_mut().filter(|it| it.1.questions_left > 0);
+        if let Some((&(edge, node), watcher)) = unasked.max_by_key(|it| it.1.questions_left) {
+            watcher.questions_left -= 1;
+            io.send(edge, Message::Compare(vec![(node, tree.digests_to_ask(node))]));
         }
     }
 
@@ -155,6 +210,13 @@ impl Reports {
         let stalled = known.as_ref().filter(|known| known.acknowledged >= acknowledged);
         let owed_rounds = stalled.map_or(0, |known| known.owed_rounds);
         let mut wave = known.as_ref().map_or(0, |known| known.wave);
+        let mut questions_left = known.as_ref().map_or(0, |known| known.questions_left);
+        if let (Has::Totals(theirs), None) = (has, &known)
+            && tree.leaves.contains(&place)
+            && theirs.0 != tree.digests(node).0.0
+        {
+            questions_left = WATCHER_QUESTIONS;
+        }
         let (sent, awaited) = match (has, known) {
             (Has::Totals(_), _) if io.links.is_sending(from, Topic::Report(node)) => return,
             // The whole answer is probably on its way still.
@@ -199,30 +261,31 @@ impl Reports {
             acknowledged,
             owed_rounds,
             hello_sent_at,
+            questions_left,
         };
         self.watchers.insert((from, node), watcher);
     }
 
     /// Restores the entries of a report that came as a frame. If it cannot, the report counts as lost.
     pub fn expand(&mut self, from: EdgeId, report: &mut Report, io: &mut Io) -> bool {
-        let is_news = self.watching.get(&report.node).is_some_and(|&(session, up_to)| {
+        let is_news = self.watching.get(&(report.node, from)).is_some_and(|&(session, up_to)| {
             [report.session, io.links.session(from)] == [session; 2] && up_to < report.up_to
         });
         if is_news && report.frame.as_ref().is_none_or(Frame::is_first) {
-            self.models.remove(&report.node);
+            self.models.remove(&(report.node, from));
         }
         let Some(frame) = &report.frame else { return true };
         if !is_news {
             return false;
         }
-        let model = self.models.entry(report.node).or_default();
+        let model = self.models.entry((report.node, from)).or_default();
         if !model.is_followed_by(frame) {
             io.note("frames_out_of_turn");
             return false;
         }
         let Some(entries) = model.decode(frame) else {
             io.note("messages_malformed");
-            self.models.remove(&report.node);
+            self.models.remove(&(report.node, from));
             return false;
         };
         if frame.has_rises() {
@@ -244,7 +307,7 @@ impl Reports {
             true => tree.hear(&[(report.node, report.entries.clone())], io.disk),
             false => tree.hear_later(report.node, report.entries.clone(), io.disk),
         }
-        if let Some((session, up_to)) = self.watching.get_mut(&report.node)
+        if let Some((session, up_to)) = self.watching.get_mut(&(report.node, from))
             && [report.session, io.links.session(from)] == [*session; 2]
             && report.after <= *up_to
         {
@@ -320,6 +383,7 @@ impl Reports {
         let patience_ms = io.links.patience_ms();
         self.watchers.retain(|_, watcher| io.now < watcher.heard_at + SILENCE_MS + patience_ms);
         self.comparisons = 0;
+        self.compared_at.retain(|_, at| io.now < *at + QUIET_MS + patience_ms);
         if !self.waves.is_busy() {
             self.streams.clear();
         }

@@ -15,6 +15,7 @@ fields!(Evidence => proto::SubtreeEvidence { subtree, node, totals: opaque, evid
 fields!(Watch => proto::Watch { node, session, sent_at, has, wave });
 fields!((Node, Entries) => proto::NodeTotals { node, totals: opaque });
 fields!((Node, Buckets) => proto::NodeDigests { node, digests: needed });
+fields!((Node, u64) => proto::Unreached { node, digest });
 fields!((Scope, Entries) => proto::ScopeTotals { node, totals: opaque });
 
 impl Wire for Report {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::orphans::{OrphanedTotal, Suspicion};
 use crate::{
-    LedgerId, OpenError, Run, Storage, Updates, WriterId,
+    LedgerId, Millis, OpenError, Run, Storage, Updates, WriterId,
     batch::{Batch, BatchId},
     edge::{
         Io,
@@ -31,6 +31,8 @@ pub(in crate::edge::ledger) struct HeldBack {
     holds: BTreeMap<WriterId, Hold>,
     /// The holds that have grown in this turn.
     unsaved: BTreeSet<WriterId>,
+    /// Since when some have been under a total of their own ledger, while a mate is silent.
+    hiding_since: Option<Millis>,
 }
 
 /// One writer's updates that are held back.
@@ -305,6 +307,20 @@ impl Ledgers {
             self.has_hidden = true;
             self.note_skipped(BatchId::start(ledger, writer), last, tree, io);
         }
+    }
+
+    /// Call it once a round.
+    pub fn date_holds(&mut self, io: &Io) {
+        for Book { id, mates, held_back, .. } in self.books.values_mut() {
+            let is_hiding = mates.iter().any(|&mate| !io.links.is_alive(mate, io.now))
+                && held_back.holds.values().any(|hold| hold.under.contains_key(&Node::from(*id)));
+            held_back.hiding_since = is_hiding.then(|| held_back.hiding_since.unwrap_or(io.now));
+        }
+    }
+
+    /// Since when its totals may have hidden updates, under writes that only a silent mate has.
+    pub fn hiding_since(&self) -> Option<Millis> {
+        self.books.values().filter_map(|book| book.held_back.hiding_since).min()
     }
 
     /// Whether updates may have been hidden since the last call.
