@@ -16,4 +16,4 @@ A self-signed certificate that is among the roots is now taken. Otherwise, readi
 
 **Cost.** Settings that were ignored now apply. A `/` in a password must be encoded, as for `psql`.
 
-**An independent check of the fix** showed that a revocation list of version 1, which was ignored, now cannot be read (`export-stops-at-a-crl-that-psql-takes`). That is open.
+**An independent check of the fix** showed that a revocation list of version 1, which was ignored, could not be read (`export-stops-at-a-crl-that-psql-takes`). `x509-parser` now reads those, and `export-heeds-a-crl-of-version-1` shows that they are heeded.

@@ -18,4 +18,4 @@ The cause was the same throughout: something that was read once, or from one edg
 
 **Cost.** A table that fits nowhere takes one short session for each edge before the follower ends. A connector that is pointed at a standby by mistake says so and waits, where it used to end.
 
-**An independent check of the fix** showed that an exporter believed one random edge that the file exports nothing (`export-ends-at-an-edge-with-the-old-file`). It now asks the others. A spare with `--reset` still forgets an unfinished first copy (`spare-with-reset-forgets-a-first-copy`), which is open.
+**An independent check of the fix** showed that an exporter believed one random edge that the file exports nothing (`export-ends-at-an-edge-with-the-old-file`). It now asks the others. A spare with `--reset` still forgot an unfinished first copy (`spare-with-reset-forgets-a-first-copy`), which [is fixed](follower-forgot-its-last-writes.md).

@@ -24,4 +24,4 @@ Numbers still rise, so no message changed, and either side may be of `2c0f1acd`.
 
 **Cost.** One small table, and four more statements in a round. A lost commit passes for a kept one by a chance of 2^-28 for each series that spans it.
 
-**An independent check of the fix** showed that a spare under another role lacks a grant on the new table (`spare-exporter-is-denied-the-new-table`). That is open.
+**An independent check of the fix** showed that a spare under another role lacks a grant on the new table (`spare-exporter-is-denied-the-new-table`). A new table now gets the grants of `driftwood_export`.

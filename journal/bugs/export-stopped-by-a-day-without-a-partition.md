@@ -1,11 +1,13 @@
-# Export stopped by a day without a partition
+# One refused row, or a full disk, stopped the export
 
-**Who found it.** An independent check of the clients and connectors, at `2c0f1acd`.
+**Found by** an independent check of the clients and connectors.
 
-**How it showed.** The operator has made the export's table beforehand, with partitions for the years 2020 to 2099, as the guide allows. One phone, whose clock has gone back to 2001, counts one impression. Every exporter now ends with "no partition of relation", and nobody's later impressions are billed, in any tally, until an operator alters the table.
+**How it showed.** One phone counted a day that had no partition, or a name outside the database's encoding. Every exporter ended, and nothing more was billed. An edge whose spool had filled its disk refused the exporter.
 
-**Cause,** from reading. as in `export-stopped-for-good-by-a-phones-key`: one refused row fails the round for all tallies (`Sink::commit`), and stays at the head of the spool. This is a second trigger, which a check of the encoding will not cure. Nothing is lost.
+**Cause.** One refused row failed the round, and stayed at the head of the spool. An edge in an outage refused every request that may write.
 
-**Fix.** None has been tried yet. The check proposes this: put refused rows aside in a table, in the same transaction. Or refuse a partitioned table without a default partition at the start.
+**Fix.** A failed statement is halved under a savepoint until the rows are found. They go to `driftwood_export_refused` in the same transaction, are reported and tried again, and fail `--once`. To refuse such tables at the start would have left constraints and triggers. An edge in an outage is drained, and holds the trimming in memory until its disk takes a commit.
 
-**Test.** The case `export-stopped-by-a-day-without-a-partition`, which is expected to fail.
+**Tests.** `export-stopped-by-a-day-without-a-partition`, `export-stopped-for-good-by-a-phones-key`, `full-spool-is-never-exported`, `a_refused_row_holds_up_no_other_and_counts_once_when_the_table_takes_it`.
+
+**Cost.** Two more round trips for each tally of a round, and some for each refused row. `driftwood status` does not know of such rows, and an earlier exporter leaves them where they are.

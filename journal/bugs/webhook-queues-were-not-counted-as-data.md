@@ -17,4 +17,4 @@ A rolled-back edge reports only its count, so `status` compares counts there. Eq
 
 **Cost.** Those commands take as long as the copy, which is some seconds for 100,000 events. They do not end while a sender's queue cannot be opened.
 
-**An independent check of the fix** showed that a sender's note outlives a split (`status-is-well-while-one-sender-has-the-only-events`). That is open.
+**An independent check of the fix** showed that a sender's note outlives a split (`status-is-well-while-one-sender-has-the-only-events`). Now each holder also says which senders have given receipts for its waiting events, and `status` needs both sides' word. It goes by the events of one to two seconds ago, or steady events would never let it succeed.

@@ -52,6 +52,9 @@ pub struct WebhookStatus {
     /// The edges whose whole queue this one has copied. An edge of an earlier release does not say.
     #[serde(default)]
     pub copied_from: Option<Vec<u16>>,
+    /// The edges that have given a receipt for each event that has waited here for two seconds.
+    #[serde(default)]
+    pub copied_to: Option<Vec<u16>>,
 }
 
 /// The senders that may lack an event which waits at another edge.
@@ -69,6 +72,9 @@ pub(super) fn copying_senders(edges: &[EdgeReport], layout: &Layout) -> BTreeSet
 fn may_lack(sender: &EdgeStatus, holder: u16, queue: &WebhookStatus) -> bool {
     match sender.webhooks.iter().find(|own| own.id == queue.id) {
         _ if queue.waiting == 0 => false,
+        // Only the holder knows what it has recorded since the two last spoke, and only the sender
+        // whether it has lost its queue since.
+        _ if queue.copied_to.as_ref().is_some_and(|edges| !edges.contains(&sender.edge)) => true,
         None => true,
         Some(WebhookStatus { copied_from: Some(edges), .. }) => !edges.contains(&holder),
         // An earlier release gives only counts. They must agree if an event is older than its process.

@@ -2,7 +2,8 @@
 //! this is read again with every snapshot.
 
 use anyhow::{Context, Result, ensure};
-use postgres::{Client, Row, Statement};
+use driftwood_postgres::Connection;
+use postgres::{Row, Statement};
 use postgres_protocol::escape::escape_identifier;
 
 use crate::Interruption;
@@ -19,7 +20,7 @@ pub struct Source {
     /// Whether the stream has the old key of a row whose key changes. A partition logs its own identity.
     pub streams_old_keys: bool,
     /// The publication's `WHERE`.
-    pub filter: Option<String>,
+    filter: Option<String>,
     is_partitioned: bool,
     /// Changes if the table, or a partition, may have been out of the publication for a while.
     membership: String,
@@ -46,6 +47,23 @@ impl Source {
         let only = if self.is_partitioned { "" } else { "ONLY " };
         format!("{only}{}.{}", escape_identifier(&self.schema), escape_identifier(&self.name))
     }
+
+    /// Which of the rows that [`Self::in_sql`] gives were published at the time of the snapshot.
+    pub fn condition(&self) -> String {
+        let filter = self.filter.as_deref().unwrap_or("true");
+        if !self.is_partitioned {
+            return format!("({filter})");
+        }
+        // A query also reads partitions that were attached after its snapshot, with the rows they had then.
+        format!(
+            "({filter}) AND tableoid = ANY (ARRAY(
+                WITH RECURSIVE tree (part) AS (
+                    SELECT {}::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = part
+                )
+                SELECT part FROM tree))",
+            self.oid
+        )
+    }
 }
 
 /// Reads one publication's tables.
@@ -55,12 +73,12 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(database: &mut Client, publication: &str) -> Result<Self> {
+    pub fn new(database: &mut Connection, publication: &str) -> Result<Self> {
         let query = database.prepare(include_str!("catalog.sql"))?;
         Ok(Self { publication: publication.into(), query })
     }
 
-    pub fn read(&self, database: &mut Client) -> Result<Vec<Published>> {
+    pub fn read(&self, database: &mut Connection) -> Result<Vec<Published>> {
         let tables = database.query(&self.query, &[&self.publication])?;
         for table in &tables {
             ensure!(
@@ -94,7 +112,7 @@ fn published(row: &Row) -> Published {
 }
 
 /// Fails unless the server can tell of every change to the publication's tables.
-pub fn check_server(database: &mut Client, publication: &str) -> Result<()> {
+pub fn check_server(database: &mut Connection, publication: &str) -> Result<()> {
     let query = "SELECT current_setting('server_version_num')::int >= 150000 AS is_recent,
         current_setting('wal_level') = 'logical' AS is_logical, pg_is_in_recovery() AS is_standby";
     let server = database.query_one(query, &[])?;

@@ -72,5 +72,5 @@ LATERAL (
     JOIN pg_type y ON y.oid = a.atttypid
     WHERE a.attrelid = c.oid AND a.attname = ANY (t.attnames)
 ) columns
-WHERE p.pubname = $1 AND t.schemaname <> 'driftwood'
+WHERE p.pubname = $1 AND NOT (t.schemaname = 'driftwood' AND t.tablename IN ('followers', 'follower_writes'))
 ORDER BY t.tablename, t.schemaname

@@ -10,6 +10,7 @@
 
 mod catalog;
 mod changes;
+mod dropped;
 mod feedback;
 mod lease;
 mod mirror;
@@ -28,7 +29,7 @@ use std::{
 
 use anyhow::Result;
 use driftwood_client::Client;
-use driftwood_postgres::{Database, ReplicationError};
+use driftwood_postgres::Database;
 use serde::Serialize;
 
 use crate::{lease::Lease, rota::Rota, session::Session, table::Misfit, writer::Writer};
@@ -60,6 +61,11 @@ pub enum Event {
     /// A session has begun, and compares every row.
     Comparing {
         /// The publication's tables.
+        tables: Vec<String>,
+    },
+    /// Followed tables were replaced by ones that are not published, so the cluster is not called current.
+    Replaced {
+        /// Their names.
         tables: Vec<String>,
     },
     /// Logical replication cannot start until older transactions end. Tables are compared meanwhile.
@@ -110,8 +116,7 @@ impl Follower {
         let (started_at, mut rota) = (Instant::now(), Rota::default());
         loop {
             let mut has_followed = false;
-            let client = || Ok(rota.choose(cluster()?));
-            let Err(error) = self.run_session(client, started_at, &mut |event| {
+            let Err(error) = self.run_session(&cluster, &mut rota, started_at, &mut |event| {
                 has_followed |= matches!(event, Event::Following(_));
                 tell(event);
             });
@@ -132,25 +137,31 @@ impl Follower {
 
     fn run_session(
         &mut self,
-        client: impl FnOnce() -> Result<Client>,
+        cluster: &dyn Fn() -> Result<Vec<Client>>,
+        rota: &mut Rota,
         started_at: Instant,
         tell: &mut dyn FnMut(Event),
     ) -> Result<Infallible> {
-        let mut lease = Lease::take(self, || tell(Event::StandingBy))?;
+        let mut has_seen_work = false;
+        let lease = Lease::take(self, |is_comparing| {
+            has_seen_work |= is_comparing;
+            tell(Event::StandingBy);
+        });
+        self.reset &= !has_seen_work;
+        let mut lease = lease?;
         if self.reset {
             lease.forget_writes_unless_followed_since(started_at)?;
             self.reset = false;
         }
         // Only now, since the token may have been renewed while this follower stood by.
-        Session::open(self, Writer::resume(client()?, lease)?)?.run(tell)
+        let client = rota.choose(cluster()?);
+        Session::open(self, Writer::resume(client, cluster, lease)?)?.run(tell)
     }
 }
 
 fn is_transient(error: &anyhow::Error) -> bool {
-    error.chain().any(|cause| {
-        cause.is::<Interruption>()
-            || cause.downcast_ref().is_some_and(driftwood_postgres::is_transient)
-            || cause.downcast_ref().is_some_and(ReplicationError::is_transient)
-            || cause.downcast_ref().is_some_and(writer::is_transient)
-    })
+    driftwood_postgres::is_transient(error)
+        || error.chain().any(|cause| {
+            cause.is::<Interruption>() || cause.downcast_ref().is_some_and(writer::is_transient)
+        })
 }

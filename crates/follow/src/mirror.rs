@@ -4,20 +4,23 @@
 use std::{
     collections::HashMap,
     hash::{BuildHasher, RandomState},
+    rc::Rc,
 };
 
 use anyhow::Result;
 use driftwood_client::api::{JsonRow, Operation};
-use postgres::{Client, fallible_iterator::FallibleIterator};
+use driftwood_postgres::Connection;
 use serde_json::Value as Json;
 
 use crate::{changes::Scope, table::Table, writer::Writer};
 
 /// It counts an operation as done once the writer has it, so it must be dropped if a write fails.
 pub struct Mirror {
-    pub table: Table,
+    pub table: Rc<Table>,
     /// By each key's JSON.
     rows: HashMap<Box<str>, Known>,
+    /// What some keys have, other than the default, in columns that are no longer published.
+    unpublished: HashMap<Box<str>, JsonRow>,
     hasher: RandomState,
     /// How many comparisons have begun.
     comparison: u64,
@@ -34,15 +37,21 @@ impl Mirror {
     /// Reads the table from the cluster.
     pub fn load(table: Table, writer: &mut Writer) -> Result<Self> {
         let name = table.source.name.clone();
-        let mut mirror =
-            Self { table, rows: HashMap::new(), hasher: RandomState::new(), comparison: 0 };
+        let (rows, unpublished, hasher) = Default::default();
+        let mut mirror = Self { table: table.into(), rows, unpublished, hasher, comparison: 0 };
         writer.read_all(&name, |mut row| {
             let columns = mirror.table.columns.iter();
             let values = Vec::from_iter(columns.map(|it| row.remove(&it.name).unwrap_or_default()));
+            let kept = JsonRow::from_iter(mirror.table.unpublished.iter().filter_map(|column| {
+                row.remove_entry(&column.name).filter(|(_, value)| *value != column.default)
+            }));
+            if !kept.is_empty() {
+                mirror.unpublished.insert(mirror.table.id(&values), kept);
+            }
             let known = Known { hashes: Some(mirror.hashes(&values)), found_in: 0 };
             mirror
                 .rows
-                .entry(mirror.id(&values))
+                .entry(mirror.table.id(&values))
                 .and_modify(|it| it.hashes = None)
                 .or_insert(known);
         })?;
@@ -53,20 +62,22 @@ impl Mirror {
     pub fn compare(
         &mut self,
         scope: &Scope,
-        database: &mut Client,
+        database: &mut Connection,
         writer: &mut Writer,
     ) -> Result<()> {
         self.comparison += 1;
-        let mut rows = self.table.select(database, scope)?;
-        while let Some(row) = rows.next()? {
+        let table = self.table.clone();
+        table.select(database, scope, |row| {
+            let Some(row) = row else { return writer.lease.renew() };
             let texts = Vec::from_iter((0..row.len()).map(|place| row.get(place)));
-            match self.put(self.table.values(&texts)?) {
-                Some(operation) => writer.push(operation)?,
-                None => writer.lease.renew()?,
+            if let Some(operation) = self.put(table.values(&texts)?) {
+                writer.push(operation)?;
             }
-        }
+            writer.lease.renew()
+        })?;
         let (comparison, variable) = (self.comparison, &self.table.source.name);
         let mut delete = |id: &str| {
+            self.unpublished.remove(id);
             let key = serde_json::from_str(id)?;
             writer.push(Operation::Delete { variable: variable.clone(), key })
         };
@@ -79,7 +90,9 @@ impl Mirror {
                 for key in keys {
                     let texts = Vec::from_iter(key.iter().map(|text| Some(&**text)));
                     // A key that does not fit cannot be in the cluster.
-                    let Ok(id) = self.table.values(&texts).map(|it| self.id(&it)) else { continue };
+                    let Ok(id) = self.table.values(&texts).map(|it| table.id(&it)) else {
+                        continue;
+                    };
                     if self.rows.get(&id).is_some_and(|known| known.found_in != comparison) {
                         self.rows.remove(&id);
                         delete(&id)?;
@@ -94,7 +107,7 @@ impl Mirror {
     fn put(&mut self, mut values: Vec<Json>) -> Option<Operation> {
         let new = self.hashes(&values);
         let known = Known { hashes: Some(new.clone()), found_in: self.comparison };
-        let old = self.rows.insert(self.id(&values), known).and_then(|it| it.hashes);
+        let old = self.rows.insert(self.table.id(&values), known).and_then(|it| it.hashes);
         if old.as_ref() == Some(&new) {
             return None;
         }
@@ -112,15 +125,16 @@ impl Mirror {
                 Operation::Update { variable, key: values, set }
             }
             _ => {
-                let row = JsonRow::from_iter(columns.iter().map(|it| it.name.clone()).zip(values));
+                let mut row =
+                    self.unpublished.get(&self.table.id(&values)).cloned().unwrap_or_default();
+                // A null takes no room in PostgreSQL, so it should take none of a write's.
+                let cells = columns.iter().zip(values);
+                let cells =
+                    cells.filter(|(column, value)| !(value.is_null() && column.default.is_null()));
+                row.extend(cells.map(|(column, value)| (column.name.clone(), value)));
                 Operation::Insert { variable, row }
             }
         })
-    }
-
-    fn id(&self, values: &[Json]) -> Box<str> {
-        let json = serde_json::to_string(&values[..self.table.key().len()]).expect("it is JSON");
-        json.as_str().into()
     }
 
     fn hashes(&self, values: &[Json]) -> Box<[u64]> {

@@ -10,12 +10,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use postgres::{Client, error::SqlState};
+use driftwood_postgres::Connection;
+use postgres::error::SqlState;
 
 use crate::{
     Event, Follower, Interruption,
     catalog::{Catalog, check_server},
     changes::{Changed, Changes, Scope, Snapshot},
+    dropped::Dropped,
     mirror::Mirror,
     pgoutput::{self, Message},
     stream::{Received, Stream},
@@ -38,11 +40,14 @@ const RESHAPED: Interruption = Interruption("the publication or its tables have 
 
 pub struct Session<'a> {
     follower: &'a Follower,
-    reader: Client,
+    reader: Connection,
     catalog: Catalog,
     stream: Stream,
     changes: Changes,
     tables: Vec<Followed>,
+    dropped: Dropped,
+    /// Those of them of which the operator was last told.
+    replaced: Vec<String>,
     writer: Writer,
     noted_current_at: Option<Instant>,
 }
@@ -66,14 +71,26 @@ impl<'a> Session<'a> {
         if let Some([one, other]) = sources.windows(2).find(|it| it[0].name == it[1].name) {
             bail!("table {} is published from both {} and {}", one.name, one.schema, other.schema);
         }
-        let fitted = sources.into_iter().map(|source| Table::fit(source, &schema));
+        let fitted = sources.iter().cloned().map(|source| Table::fit(source, &schema));
         let fitted = fitted.collect::<Result<Vec<_>>>()?;
+        let dropped = Dropped::find(&sources, &mut reader, &mut writer.lease)?;
         let changes = Changes::new(fitted.iter());
         let stream = Stream::open(&follower.database, &follower.publication)?;
         let load = |it| Ok(Followed { mirror: Mirror::load(it, &mut writer)?, revision: None });
         let tables = fitted.into_iter().map(load).collect::<Result<_>>()?;
-        let noted_current_at = None;
-        Ok(Self { follower, reader, catalog, stream, changes, tables, writer, noted_current_at })
+        let (replaced, noted_current_at) = Default::default();
+        Ok(Self {
+            follower,
+            reader,
+            catalog,
+            stream,
+            changes,
+            tables,
+            dropped,
+            replaced,
+            writer,
+            noted_current_at,
+        })
     }
 
     pub fn run(mut self, tell: &mut dyn FnMut(Event)) -> Result<Infallible> {
@@ -85,11 +102,11 @@ impl<'a> Session<'a> {
         while !self.stream.has_started(began.elapsed().max(ROUND_GAP_MAX).min(rest_max))? {
             tell(Event::Polling);
             began = Instant::now();
-            self.round(false)?;
+            self.round(false, tell)?;
         }
         let unstreamed = self.find_unstreamed()?;
         self.changes.await_unstreamed(unstreamed);
-        self.round(true)?;
+        self.round(true, tell)?;
         tell(Event::Following(mem::take(&mut self.writer.progress)));
         let mut reported_at = Instant::now();
         loop {
@@ -101,7 +118,7 @@ impl<'a> Session<'a> {
             }
             thread::sleep(ROUND_GAP_MIN.saturating_sub(began.elapsed()));
             began = Instant::now();
-            self.round(true)?;
+            self.round(true, tell)?;
             if reported_at.elapsed() >= self.follower.report_every {
                 tell(Event::Progress(mem::take(&mut self.writer.progress)));
                 reported_at = Instant::now();
@@ -110,7 +127,7 @@ impl<'a> Session<'a> {
     }
 
     /// Makes the cluster equal to a new snapshot, and returns once that is safe.
-    fn round(&mut self, has_stream: bool) -> Result<()> {
+    fn round(&mut self, has_stream: bool, tell: &mut dyn FnMut(Event)) -> Result<()> {
         let (snapshot_time, began) = (self.take_snapshot()?, Instant::now());
         let published = self.catalog.read(&mut self.reader)?;
         // A transaction that wrote a table before it was published is not streamed, and may still
@@ -130,8 +147,13 @@ impl<'a> Session<'a> {
             }
             table.revision = has_stream.then_some(published.revision);
         }
+        let replaced = self.dropped.replaced(&mut self.reader)?;
         self.reader.batch_execute("COMMIT")?;
         self.writer.flush()?;
+        if mem::replace(&mut self.replaced, replaced) != self.replaced && !self.replaced.is_empty()
+        {
+            tell(Event::Replaced { tables: self.replaced.clone() });
+        }
 
         position.into_iter().for_each(|position| self.stream.confirm(position));
         let waited = since.and_then(|it| snapshot_time.duration_since(it).ok()).unwrap_or_default();
@@ -139,7 +161,9 @@ impl<'a> Session<'a> {
         *lag_ms = ((waited + began.elapsed()).as_millis() as u64).max(*lag_ms);
         if self.noted_current_at.is_none_or(|it| it.elapsed() >= ROUND_GAP_MAX) {
             self.writer.check_cluster()?;
-            self.writer.lease.note_current(snapshot_time)?;
+            if self.replaced.is_empty() {
+                self.writer.lease.note_current(snapshot_time)?;
+            }
             self.noted_current_at = Some(began);
         }
         Ok(())
@@ -155,7 +179,7 @@ impl<'a> Session<'a> {
         let locks = String::from_iter(self.tables.iter().map(lock));
         let begin = format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {locks}");
         while let Err(error) = self.reader.batch_execute(&begin) {
-            match error.code() {
+            match error.downcast_ref().and_then(postgres::Error::code) {
                 Some(&SqlState::LOCK_NOT_AVAILABLE) => {}
                 Some(&SqlState::UNDEFINED_TABLE | &SqlState::INVALID_SCHEMA_NAME) => {
                     bail!(RESHAPED)
@@ -174,7 +198,7 @@ impl<'a> Session<'a> {
     fn read_snapshot(&mut self) -> Result<(SystemTime, Snapshot)> {
         let query = "SELECT now(), pg_snapshot_xmax(it)::text::bigint,
             ARRAY(SELECT pg_snapshot_xip(it)::text::bigint) FROM pg_current_snapshot() it";
-        let row = self.reader.query_typed_one(query, &[])?;
+        let row = self.reader.query_one(query, &[])?;
         let in_progress = row.get::<_, Vec<i64>>(2).into_iter().map(|id| id as u32).collect();
         Ok((row.get(0), Snapshot { first_unseen: row.get::<_, i64>(1) as u32, in_progress }))
     }

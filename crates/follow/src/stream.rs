@@ -35,7 +35,7 @@ const ENDED: Interruption = Interruption("PostgreSQL ended replication");
 
 /// The changes of every transaction that commits once the stream [has started](Self::has_started).
 pub struct Stream {
-    starting: JoinHandle<Result<Replication>>,
+    starting: JoinHandle<Result<Receiver<Result<Received>>>>,
     received: Option<Receiver<Result<Received>>>,
     confirmed: Arc<AtomicU64>,
     /// Its thread shows PostgreSQL that the follower is alive, while that is busy.
@@ -51,8 +51,10 @@ pub enum Received {
 impl Stream {
     pub fn open(database: &Database, publication: &str) -> Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let starting = runtime.spawn(start(database.clone(), publication.into()));
-        Ok(Self { starting, received: None, confirmed: Arc::default(), runtime })
+        let confirmed = Arc::<AtomicU64>::default();
+        let starting =
+            runtime.spawn(start(database.clone(), publication.into(), confirmed.clone()));
+        Ok(Self { starting, received: None, confirmed, runtime })
     }
 
     /// A slot is made only when every transaction that was writing has ended, which may take long.
@@ -61,18 +63,7 @@ impl Stream {
             && let Ok(ended) =
                 self.runtime.block_on(async { timeout(wait, &mut self.starting).await })
         {
-            let Replication { incoming, outgoing } =
-                ended?.context("cannot start logical replication")?;
-            let ((sender, receiver), confirmed) =
-                (mpsc::channel(BUFFERED_MESSAGES), self.confirmed.clone());
-            self.received = Some(receiver);
-            self.runtime.spawn(async move {
-                let Err(error) = tokio::select! {
-                    ended = pass_on(incoming, &sender) => ended,
-                    ended = feedback::report(outgoing, &confirmed) => ended,
-                };
-                _ = sender.send(Err(error)).await;
-            });
+            self.received = Some(ended?.context("cannot start logical replication")?);
         }
         Ok(self.received.is_some())
     }
@@ -92,7 +83,11 @@ impl Stream {
     }
 }
 
-async fn start(database: Database, publication: String) -> Result<Replication> {
+async fn start(
+    database: Database,
+    publication: String,
+    confirmed: Arc<AtomicU64>,
+) -> Result<Receiver<Result<Received>>> {
     let slot = format!("driftwood_{:016x}", rand::random::<u64>());
     // A string in a replication command has no escape but the doubled quote.
     let names = escape_identifier(&publication).replace('\'', "''");
@@ -103,7 +98,17 @@ async fn start(database: Database, publication: String) -> Result<Replication> {
     connection.run(&format!("{TEXT_FORMS}; {SETTINGS}")).await?;
     connection.run(&create).await?;
     connection.start(&format!("START_REPLICATION SLOT {slot} LOGICAL 0/0 ({options})")).await?;
-    Ok(connection)
+    // `wal_sender_timeout` runs from here, whatever the follower is busy with.
+    let (sender, receiver) = mpsc::channel(BUFFERED_MESSAGES);
+    let Replication { incoming, outgoing } = connection;
+    tokio::spawn(async move {
+        let Err(error) = tokio::select! {
+            ended = pass_on(incoming, &sender) => ended,
+            ended = feedback::report(outgoing, &confirmed) => ended,
+        };
+        _ = sender.send(Err(error)).await;
+    });
+    Ok(receiver)
 }
 
 async fn pass_on(mut incoming: Incoming, to: &Sender<Result<Received>>) -> Result<Infallible> {

@@ -4,8 +4,9 @@
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftwood_client::api::{ColumnSchema, RelationKind, RelationSchema, Schema, value_to_json};
 use driftwood_flow::{Type, Value};
+use driftwood_postgres::Connection;
 use driftwood_text::cell::{self, Decimal};
-use postgres::{Client, RowIter};
+use postgres::{Row, types::ToSql};
 use postgres_protocol::escape::escape_identifier;
 use serde_json::Value as Json;
 
@@ -22,6 +23,7 @@ pub struct Table {
     pub source: Source,
     /// Those of the cluster's columns that are published, the key's first.
     pub columns: Vec<ColumnSchema>,
+    pub unpublished: Vec<ColumnSchema>,
 }
 
 /// The context of each error of [`Table::fit`].
@@ -34,21 +36,32 @@ impl Table {
     pub fn fit(source: Source, schema: &Schema) -> Result<Self> {
         let columns = target(&source, schema).and_then(|it| fit_columns(&source, it));
         let misfit = || Misfit(format!("{}.{}", source.schema, source.name));
-        Ok(Self { columns: columns.with_context(misfit)?, source })
+        let (columns, unpublished) = columns.with_context(misfit)?;
+        Ok(Self { source, columns, unpublished })
     }
 
     pub fn key(&self) -> &[ColumnSchema] {
         &self.columns[..self.source.key.len()]
     }
 
-    /// The published rows within `scope`, as text, each read when it is asked for.
-    pub fn select<'a>(&self, database: &'a mut Client, scope: &Scope) -> Result<RowIter<'a>> {
+    /// The JSON of the key with which `values` start.
+    pub fn id(&self, values: &[Json]) -> Box<str> {
+        serde_json::to_string(&values[..self.key().len()]).expect("it is JSON").as_str().into()
+    }
+
+    /// The published rows within `scope`, as text, given to `visit` as by [`Connection::scan`].
+    pub fn select(
+        &self,
+        database: &mut Connection,
+        scope: &Scope,
+        visit: impl FnMut(Option<Row>) -> Result<()>,
+    ) -> Result<()> {
         let names = Vec::from_iter(self.columns.iter().map(|it| escape_identifier(&it.name)));
         // A cast to text would spell some values otherwise than the stream does.
         let text = |name| format!("CASE WHEN num_nulls({name}) = 0 THEN concat({name}) END");
         let texts = Vec::from_iter(names.iter().map(text)).join(", ");
-        let filter = self.source.filter.as_deref().unwrap_or("true");
-        let mut query = format!("SELECT {texts} FROM {} WHERE ({filter})", self.source.in_sql());
+        let (table, condition) = (self.source.in_sql(), self.source.condition());
+        let mut query = format!("SELECT {texts} FROM {table} WHERE {condition}");
         // Keys are passed as one array for each of their columns.
         let mut arrays: Vec<Vec<&str>> = Vec::new();
         if let Scope::Keys { keys, .. } = scope {
@@ -61,20 +74,35 @@ impl Table {
             let key = names[..wanted.len()].join(", ");
             query += &format!(" AND ({key}) IN (SELECT {})", wanted.join(", "));
         }
-        Ok(database.query_raw(&query, arrays)?)
+        database.scan(
+            &query,
+            &Vec::from_iter(arrays.iter().map(|it| it as &(dyn ToSql + Sync))),
+            visit,
+        )
     }
 
     /// A row, or a key, just as an edge would give it back.
     pub fn values(&self, texts: &[Option<&str>]) -> Result<Vec<Json>> {
         let convert = |(column, text): (&ColumnSchema, &Option<&str>)| {
-            value(column, *text).map(|it| value_to_json(&it)).with_context(|| {
-                let key = Vec::from_iter(texts[..self.key().len()].iter().flatten().copied());
-                let (table, key) = (&self.source.name, key.join(", "));
-                format!("table {table}, key ({key}), column {} does not fit", column.name)
-            })
+            let is_narrow = column.ty == Type::Real
+                && find(&self.source, &column.name).is_some_and(|it| it.output == "float4out");
+            let widened = text.filter(|_| is_narrow).and_then(widen);
+            value(column, widened.as_deref().or(*text)).map(|it| value_to_json(&it)).with_context(
+                || {
+                    let key = Vec::from_iter(texts[..self.key().len()].iter().flatten().copied());
+                    let (table, key) = (&self.source.name, key.join(", "));
+                    format!("table {table}, key ({key}), column {} does not fit", column.name)
+                },
+            )
         };
         self.columns.iter().zip(texts).map(convert).collect()
     }
+}
+
+/// A `real` prints as the shortest text that reads back as a `real`. As a double, that is another number.
+fn widen(text: &str) -> Option<String> {
+    let narrow = text.parse::<f32>().ok().filter(|it| it.is_finite())?;
+    Some(format!("{:e}", f64::from(narrow)))
 }
 
 fn value(column: &ColumnSchema, text: Option<&str>) -> Result<Value> {
@@ -110,7 +138,11 @@ fn target<'a>(source: &Source, schema: &'a Schema) -> Result<&'a RelationSchema>
     Ok(target)
 }
 
-fn fit_columns(source: &Source, target: &RelationSchema) -> Result<Vec<ColumnSchema>> {
+/// The target's columns that are published, and the others.
+fn fit_columns(
+    source: &Source,
+    target: &RelationSchema,
+) -> Result<(Vec<ColumnSchema>, Vec<ColumnSchema>)> {
     ensure!(!source.key.is_empty(), "it has no primary key in PostgreSQL");
     let key = Vec::from_iter(target.columns[..target.key_len].iter().map(|it| it.name.clone()));
     ensure!(
@@ -134,13 +166,13 @@ fn fit_columns(source: &Source, target: &RelationSchema) -> Result<Vec<ColumnSch
     }
     let (published, others): (Vec<_>, Vec<_>) =
         target.columns.iter().cloned().partition(|it| find(source, &it.name).is_some());
-    for ColumnSchema { name, nullable, default, .. } in others {
+    for ColumnSchema { name, nullable, default, .. } in &others {
         ensure!(
-            !key.contains(&name) && (nullable || !default.is_null()),
+            !key.contains(name) && (*nullable || !default.is_null()),
             "the application needs column {name}, which PostgreSQL does not publish"
         );
     }
-    Ok(published)
+    Ok((published, others))
 }
 
 /// Whether `ty` can hold values of the PostgreSQL type that has this output function.

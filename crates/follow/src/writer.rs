@@ -4,12 +4,16 @@
 //! has all earlier ones, logged in PostgreSQL, and only then committed. Otherwise an insert that a
 //! dead follower left on a dead edge could outlive the row's delete.
 
-use std::{collections::HashMap, mem};
+use std::{
+    collections::{BTreeSet, HashMap},
+    mem,
+    time::Duration,
+};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use driftwood_client::{
     Client, Error,
-    api::{Durability, ErrorCode, JsonRow, Operation, ReadRequest, Schema},
+    api::{Durability, ErrorCode, JsonRow, Operation, ReadRequest, RelationKind, Schema},
 };
 use serde_json::Value as Json;
 
@@ -18,8 +22,17 @@ use crate::{
     lease::{Lease, LoggedWrite},
 };
 
-const BATCH_OPERATIONS: usize = 5000;
-const BATCH_BYTES: usize = 2 << 20;
+/// A round up to this size is one write. It holds 5,000 rows and 2 MB of PostgreSQL's, though a changed
+/// key takes two operations, and JSON repeats the columns' names. An edge takes 16 MB.
+const WHOLE: Size = Size { operations: 10_000, bytes: 15 << 20 };
+/// A larger round shows in parts anyway, so it is written in these.
+const PART: Size = Size { operations: 5000, bytes: 2 << 20 };
+
+#[derive(Clone, Copy)]
+struct Size {
+    operations: usize,
+    bytes: usize,
+}
 
 pub struct Writer {
     pub lease: Lease,
@@ -30,12 +43,19 @@ pub struct Writer {
     keys: HashMap<String, Vec<String>>,
     next_number: i64,
     batch: Vec<Operation>,
+    /// The size of each of those as JSON, and their sum.
+    sizes_bytes: Vec<usize>,
     batch_bytes: usize,
+    batch_max: Size,
 }
 
 impl Writer {
     /// Makes the writes of earlier followers safe, and has all later reads and writes follow them.
-    pub fn resume(mut client: Client, mut lease: Lease) -> Result<Self> {
+    pub fn resume(
+        mut client: Client,
+        cluster: &dyn Fn() -> Result<Vec<Client>>,
+        mut lease: Lease,
+    ) -> Result<Self> {
         let logged = lease.logged_writes()?;
         let next_number = logged.last().map_or(0, |write| write.number + 1);
         // Only the earlier write's token is used. The later one may stand for somebody else's edit
@@ -56,6 +76,8 @@ impl Writer {
                         }
                         outcome => _ = outcome?,
                     }
+                    let edges = cluster()?;
+                    client = lease.hold_during(|| reach_safe_writes(client, edges))?;
                 }
                 Err(error) if has_code(&error, ErrorCode::Behind) => {
                     return Err(error.context(
@@ -66,8 +88,20 @@ impl Writer {
                 outcome => outcome.and_then(|()| lease.log(&write))?,
             }
         }
-        let (client, (progress, keys, batch)) = (client.insisting_on_current(), Default::default());
-        Ok(Self { lease, progress, client, keys, next_number, batch, batch_bytes: 0 })
+        lease.note_comparing()?;
+        let (progress, keys, batch, sizes_bytes, batch_bytes) = Default::default();
+        let (client, batch_max) = (client.insisting_on_current(), WHOLE);
+        Ok(Self {
+            lease,
+            progress,
+            client,
+            keys,
+            next_number,
+            batch,
+            sizes_bytes,
+            batch_bytes,
+            batch_max,
+        })
     }
 
     pub fn schema(&mut self) -> Result<Schema> {
@@ -95,31 +129,53 @@ impl Writer {
         Ok(self.client.read_token().map(drop)?)
     }
 
-    /// Adds to the open batch, which is first written if it is full.
+    /// Adds to the open batch, and writes parts of that while it is too large.
     pub fn push(&mut self, operation: Operation) -> Result<()> {
         let size_bytes = serde_json::to_vec(&operation)?.len();
-        if self.batch.len() == BATCH_OPERATIONS || self.batch_bytes + size_bytes > BATCH_BYTES {
-            self.flush()?;
-        }
         match operation {
             Operation::Delete { .. } => self.progress.deleted += 1,
             _ => self.progress.written += 1,
         }
         self.batch.push(operation);
+        self.sizes_bytes.push(size_bytes);
         self.batch_bytes += size_bytes;
+        while self.batch.len() > self.batch_max.operations
+            || self.batch_bytes > self.batch_max.bytes
+        {
+            self.batch_max = PART;
+            self.write_part()?;
+        }
         Ok(())
     }
 
-    /// Returns once all that was pushed is safe.
+    /// Ends a round. Returns once all that was pushed is safe.
     pub fn flush(&mut self) -> Result<()> {
         let batch = mem::take(&mut self.batch);
-        self.batch_bytes = 0;
+        (self.sizes_bytes, self.batch_bytes, self.batch_max) = (Vec::new(), 0, WHOLE);
         if batch.is_empty() { Ok(()) } else { self.write(&batch) }
+    }
+
+    fn write_part(&mut self) -> Result<()> {
+        let mut bytes = 0;
+        let fitting = self.sizes_bytes.iter().take(PART.operations).take_while(|&&size| {
+            bytes += size;
+            bytes <= PART.bytes
+        });
+        let count = fitting.count().max(1);
+        self.batch_bytes -= self.sizes_bytes.drain(..count).sum::<usize>();
+        let part = Vec::from_iter(self.batch.drain(..count));
+        self.write(&part)
     }
 
     fn write(&mut self, operations: &[Operation]) -> Result<()> {
         let stamp = match self.client.prepare_in_order(operations.into()) {
             Ok(stamp) => stamp,
+            // Only the edge knows how long the stamp would be.
+            Err(Error::Refused { code: ErrorCode::TooLarge, .. }) if operations.len() > 1 => {
+                return operations
+                    .chunks(operations.len().div_ceil(2))
+                    .try_for_each(|half| self.write(half));
+            }
             Err(error) => return Err(self.locate(&error, operations).unwrap_or(error.into())),
         };
         // The first write follows none, and its token is not yet known to outlive a lost disk.
@@ -144,6 +200,34 @@ impl Writer {
         let key = Vec::from_iter(key.iter().map(Json::to_string)).join(", ");
         Some(anyhow!("table {}, key ({key}) does not fit: {cause}", operation.variable()))
     }
+}
+
+/// Has `client` follow every write that is safe, for when the logged ones can no longer be named.
+/// Each is at two edges or more, so a token that has passed through all edges but one stands for it.
+fn reach_safe_writes(mut client: Client, edges: Vec<Client>) -> Result<Client> {
+    let mut relations = client.schema()?.relations.into_iter();
+    let Some(table) = relations.find(|it| it.kind == RelationKind::Table && it.readable) else {
+        return Ok(client);
+    };
+    // A read of any table gives a token for all the edits of its edge.
+    let read = ReadRequest { relation: table.name, limit: Some(1), ..Default::default() };
+    let (mut token, count) = (client.read(&read)?.token, edges.len());
+    let mut passed = BTreeSet::from([client.seat()]);
+    for edge in edges {
+        let mut edge = edge.with_patience(Duration::ZERO).with_read_token(token.clone());
+        if let Ok(page) = edge.read(&read) {
+            token = page.token;
+            passed.insert(edge.seat());
+        }
+    }
+    ensure!(
+        passed.len() + 1 >= count,
+        Interruption(
+            "the follower's last writes have another seal key or subject, and may be only at edges \
+             that do not answer or are cut off (if those are gone for good, run once with --reset)"
+        )
+    );
+    Ok(client.with_read_token(token))
 }
 
 /// Commits a logged write again, and gives it a token that edges have reached.

@@ -2,7 +2,9 @@
 //!
 //! Invariant: no error, and nothing that is displayed, holds a password.
 
+mod connection;
 mod replication;
+mod revocation;
 mod tls;
 mod url;
 mod verifier;
@@ -10,11 +12,11 @@ mod verifier;
 use std::{env, error::Error, fmt, io, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use postgres::{Client, Config, config::Host};
+pub use connection::{Connection, Doubt};
 pub use replication::{Incoming, Outgoing, Replication, ReplicationError};
 use rustls::ClientConfig;
 use tls::{SslMode, Tls};
-use tokio_postgres_rustls::MakeRustlsConnect;
+use tokio_postgres::{Config, config::Host};
 use url::{Environment, FORM, Url};
 
 const DEFAULT_PORT: u16 = 5432;
@@ -75,9 +77,8 @@ impl Database {
     }
 
     /// Opens a blocking connection.
-    pub fn connect(&self) -> Result<Client> {
-        let client = self.config.connect(MakeRustlsConnect::new(ClientConfig::clone(&self.tls)));
-        client.with_context(|| format!("cannot connect to {self}"))
+    pub fn connect(&self) -> Result<Connection> {
+        Connection::open(self).with_context(|| format!("cannot connect to {self}"))
     }
 
     /// A host's name or address, or the folder of a Unix socket.
@@ -104,7 +105,15 @@ impl fmt::Display for Database {
 
 /// Whether trying again on a new connection may help: the server is away, restarting or busy.
 /// A wrong password, a bad certificate or a missing table is not transient.
-pub fn is_transient(error: &postgres::Error) -> bool {
+pub fn is_transient(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| {
+        cause.is::<Doubt>()
+            || cause.downcast_ref().is_some_and(is_transient_query)
+            || cause.downcast_ref().is_some_and(ReplicationError::is_transient)
+    })
+}
+
+fn is_transient_query(error: &postgres::Error) -> bool {
     match (error.code(), error.source().and_then(|cause| cause.downcast_ref::<io::Error>())) {
         (Some(state), _) => is_transient_state(state.code()),
         (None, Some(cause)) => is_transient_io(cause),

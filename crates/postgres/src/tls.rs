@@ -15,7 +15,7 @@ use rustls::{
     version::{TLS12, TLS13},
 };
 
-use crate::{url::Url, verifier::Verifier};
+use crate::{revocation, url::Url, verifier::Verifier};
 
 /// The value of `sslrootcert` that names the system's authorities, and no file.
 const SYSTEM: &str = "system";
@@ -102,7 +102,8 @@ impl Tls {
         // As in libpq, the chain is checked in every mode once there is a file of roots.
         let roots: Vec<CertificateDer> = match (&self.roots, self.mode) {
             (_, SslMode::Disable) | (None, SslMode::Prefer | SslMode::Require) => {
-                return Ok(Verifier { chain: None, roots: Vec::new(), checks_name, algorithms });
+                let (roots, old_lists) = Default::default();
+                return Ok(Verifier { chain: None, roots, old_lists, checks_name, algorithms });
             }
             (Some(path), _) => read_pem("sslrootcert", path)?,
             (None, SslMode::VerifyFull) => rustls_native_certs::load_native_certs().certs,
@@ -114,12 +115,17 @@ impl Tls {
         let mut store = RootCertStore::empty();
         store.add_parsable_certificates(roots.iter().cloned());
         let revocations = self.revocations.as_ref().map(|path| read_pem("sslcrl", path));
+        let lists = revocations.transpose()?.unwrap_or_default();
+        let (lists, old_lists) = match lists.iter().any(revocation::is_version_1) {
+            true => (Vec::new(), lists),
+            false => (lists, Vec::new()),
+        };
         let chain = WebPkiServerVerifier::builder_with_provider(store.into(), provider.clone())
-            .with_crls(revocations.transpose()?.unwrap_or_default())
+            .with_crls(lists)
             .enforce_revocation_expiration()
             .build()
             .context("cannot check certificates by sslrootcert and sslcrl")?;
-        Ok(Verifier { chain: Some(chain), roots, checks_name, algorithms })
+        Ok(Verifier { chain: Some(chain), roots, old_lists, checks_name, algorithms })
     }
 }
 

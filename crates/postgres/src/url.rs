@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
-use postgres::Config;
+use tokio_postgres::Config;
 
 pub const FORM: &str = "write the database's URL as postgres://USER:PASSWORD@HOST:PORT/DATABASE, \
     and percent-encode any of @ / ? & % in each part";

@@ -13,9 +13,11 @@ use rustls::{
         verify_server_name,
     },
     crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature},
-    pki_types::{CertificateDer, ServerName, UnixTime},
+    pki_types::{CertificateDer, CertificateRevocationListDer, ServerName, UnixTime},
     server::ParsedCertificate,
 };
+
+use crate::revocation;
 
 /// Checks as much of a server's certificate as the settings ask for.
 #[derive(Debug)]
@@ -23,6 +25,8 @@ pub struct Verifier {
     /// `None` takes any certificate.
     pub chain: Option<Arc<WebPkiServerVerifier>>,
     pub roots: Vec<CertificateDer<'static>>,
+    /// All the revocation lists, if `chain` cannot read some of them.
+    pub old_lists: Vec<CertificateRevocationListDer<'static>>,
     pub checks_name: bool,
     pub algorithms: WebPkiSupportedAlgorithms,
 }
@@ -48,6 +52,9 @@ impl ServerCertVerifier for Verifier {
                 if matches!(cause.0.downcast_ref(), Some(webpki::Error::CaUsedAsEndEntity))
                     && self.roots.iter().any(|root| root == certificate) => {}
             Some(Err(error)) => return Err(error),
+        }
+        if !self.old_lists.is_empty() {
+            revocation::check(&self.old_lists, certificate, intermediates, &self.roots, now)?;
         }
         if self.checks_name {
             verify_server_name(&ParsedCertificate::try_from(certificate)?, host)?;

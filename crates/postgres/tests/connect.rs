@@ -10,10 +10,6 @@ fn is_encrypted(url: &str) -> anyhow::Result<bool> {
     Ok(Database::from_url(url)?.connect()?.query_one(query, &[])?.get(0))
 }
 
-fn may_pass(error: &anyhow::Error) -> bool {
-    is_transient(error.downcast_ref().unwrap())
-}
-
 #[test]
 fn each_sslmode_checks_what_libpq_does() {
     let (server, stranger) = (Postgres::start(), Postgres::start());
@@ -27,7 +23,7 @@ fn each_sslmode_checks_what_libpq_does() {
     assert!(is_encrypted(&with("sslmode=verify-full")).is_err());
     for mode in ["require", "verify-ca", "verify-full"] {
         assert!(is_encrypted(&trusting(mode, &server)).unwrap());
-        assert!(!may_pass(&is_encrypted(&trusting(mode, &stranger)).unwrap_err()));
+        assert!(!is_transient(&is_encrypted(&trusting(mode, &stranger)).unwrap_err()));
         let misnamed = trusting(mode, &server).replace("@127.0.0.1", "@other.invalid");
         let outcome = is_encrypted(&format!("{misnamed}&hostaddr=127.0.0.1"));
         assert_eq!(outcome.is_err(), mode == "verify-full", "{mode}");
@@ -121,11 +117,11 @@ fn a_killed_server_is_worth_waiting_for_and_a_wrong_password_is_not() {
     client.batch_execute("CREATE TABLE t AS SELECT 7 AS n").unwrap();
     let wrong = server.url().replace(Postgres::PASSWORD, "hunter2");
     let refusal = is_encrypted(&wrong).unwrap_err();
-    assert!(!may_pass(&refusal) && !format!("{refusal:?}").contains("hunter2"));
+    assert!(!is_transient(&refusal) && !format!("{refusal:?}").contains("hunter2"));
 
     server.kill();
     assert!(is_transient(&client.batch_execute("SELECT").unwrap_err()));
-    assert!(may_pass(&is_encrypted(&server.url()).unwrap_err()));
+    assert!(is_transient(&is_encrypted(&server.url()).unwrap_err()));
     server.restart();
     assert_eq!(server.client().query_one("SELECT n FROM t", &[]).unwrap().get::<_, i32>(0), 7);
 }

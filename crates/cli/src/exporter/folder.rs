@@ -134,6 +134,15 @@ impl Transaction for rusqlite::Transaction<'_> {
         }
         Ok(())
     }
+
+    /// SQLite takes every key, so no row is set aside.
+    fn retry_refused(&mut self, _: &Relation) -> Result<()> {
+        Ok(())
+    }
+
+    fn count_refused(&mut self) -> Result<u64> {
+        Ok(0)
+    }
 }
 
 fn to_sqlite(value: &Value) -> Sqlite {

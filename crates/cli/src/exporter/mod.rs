@@ -9,13 +9,14 @@ mod folder;
 mod history;
 mod once;
 mod postgresql;
+mod refused;
 mod sink;
 mod sql;
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     sync::mpsc::{self, Sender},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -38,6 +39,10 @@ use crate::{answer::Answer, operator::Connection, text::counted};
 /// Between two questions to an edge that had nothing more. It bounds the lag, and the rate of commits.
 const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_IF_ONCE: Duration = Duration::from_millis(50);
+/// After this long without a page, the edges of the profile are asked where the cluster is.
+const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// Between two tries of rows that the destination goes on refusing.
+const REFUSED_PAUSE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 #[group(id = "continuous")]
@@ -91,7 +96,7 @@ pub fn run(options: &Options, connection: &Connection) -> Result<()> {
 fn export(options: &Options, connection: &Connection) -> Result<()> {
     let is_away = |it: &anyhow::Error| matches!(it.downcast_ref(), Some(Error::Unreachable { .. }));
     let source = loop {
-        match first_source(connection) {
+        match first_source(connection, connection.patience) {
             Err(error) if is_away(&error) && !options.once => {
                 eprintln!("The cluster cannot be reached, and is tried again: {error:#}");
                 std::thread::sleep(PAUSE);
@@ -125,6 +130,8 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
         exported: 0,
     };
     exporter.learn(source)?;
+    exporter.sink.retry_refused(&exporter.vocabulary)?;
+    let (mut heard_at, mut retry_at) = (Instant::now(), Instant::now());
     let mut progress = options.once.then(|| Progress::new(connection.patience));
     loop {
         let first = arrivals.recv_timeout(PAUSE).ok();
@@ -133,34 +140,53 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
         if let Some(progress) = &mut progress
             && progress.is_done(&fetched, exporter.drainers.keys())?
         {
+            exporter.finish_refused()?;
             let (count, sink) = (exporter.exported, &exporter.sink);
             let text = format!("Exported {} to {sink}.", counted(count, "update"));
             return Answer::of_change(text, json!({ "updates": count }))
                 .print(connection.access.json);
         }
+        if !fetched.is_empty() {
+            heard_at = Instant::now();
+        } else if !options.once && heard_at.elapsed() >= SILENCE_MAX {
+            // Every edge that it knows may have retired. The drainers tell of those that fail.
+            if let Ok(source) = first_source(connection, Duration::ZERO) {
+                exporter.learn(source)?;
+            }
+            heard_at = Instant::now();
+        }
         fetched.into_iter().for_each(|it| it.acknowledge(exporter.destination));
+        if !options.once
+            && exporter.sink.refused > 0
+            && retry_at <= Instant::now()
+            && !exporter.sink.retry_refused(&exporter.vocabulary)?
+        {
+            exporter.check_none_refused().unwrap_or_else(|error| eprintln!("{error}."));
+            retry_at = Instant::now() + REFUSED_PAUSE;
+        }
     }
 }
 
 /// Asks any edge, but for those of a release that has no export, as some are during an upgrade.
-fn first_source(connection: &Connection) -> Result<ExportSource> {
+fn first_source(connection: &Connection, patience: Duration) -> Result<ExportSource> {
     let profile = connection.access.administrator()?;
     // In another order each time, since a client gives up after a few silent edges.
     let mut seats = Vec::from_iter(profile.seats());
     seats.shuffle(&mut rand::rng());
-    let mut without_exports = None;
+    let (mut without_exports, mut forbidden) = (None, None);
     for seat in seats {
-        match Client::starting_at(&profile, seat)?
-            .with_patience(connection.patience)
-            .export_source()
-        {
+        match Client::starting_at(&profile, seat)?.with_patience(patience).export_source() {
             Err(Error::Refused { code: ErrorCode::NotFound, .. }) => {}
-            // That edge may have missed the file.
+            // That edge may have missed the file with the export, or with the grant.
+            Err(error @ Error::Refused { code: ErrorCode::Forbidden, .. }) => {
+                forbidden = Some(error)
+            }
             Ok(source) if !has_exports(&source) => without_exports = Some(source),
             answer => return Ok(answer?),
         }
     }
-    without_exports.context("the edges run a release that has no export; upgrade them")
+    let outdated = || anyhow!("the edges run a release that has no export; upgrade them");
+    without_exports.ok_or_else(|| forbidden.map_or_else(outdated, Into::into))
 }
 
 fn has_exports(source: &ExportSource) -> bool {
@@ -189,6 +215,25 @@ impl Exporter<'_> {
             self.destination = commit.destination;
             self.exported += commit.updates;
         }
+        Ok(())
+    }
+
+    /// Gives each row that is set aside another try, and fails if any is left.
+    fn finish_refused(&mut self) -> Result<()> {
+        for _ in 0..self.sink.refused.div_ceil(refused::RETRIED_AT_ONCE) {
+            self.sink.retry_refused(&self.vocabulary)?;
+        }
+        self.check_none_refused()
+    }
+
+    fn check_none_refused(&self) -> Result<()> {
+        anyhow::ensure!(
+            self.sink.refused == 0,
+            "{} refuses {}, which its totals lack until it takes them; its table `{}` has each, and why",
+            self.sink,
+            counted(self.sink.refused, "row"),
+            refused::TABLE
+        );
         Ok(())
     }
 

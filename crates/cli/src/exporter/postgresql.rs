@@ -5,20 +5,23 @@ use std::{collections::BTreeMap, fmt};
 use anyhow::Result;
 use driftwood_client::api::value_to_json;
 use driftwood_flow::{Key, Relation, Value};
+use driftwood_postgres::Connection;
 use driftwood_protocol::export::WriterKey;
-use postgres::{Client, IsolationLevel, types::ToSql};
 use serde_json::Value as Json;
 
 use super::{
-    history,
+    history, refused,
     sink::{Database, Transaction},
     sql,
 };
 
 /// Edges drop what is committed, so a commit must be on the disks of the server and of its synchronous
 /// standbys, whatever the default is. Exporters take turns by the lock, whose number spells "driftwoo".
-/// The timeout frees it if its holder is paused.
+/// The timeout frees it if its holder is paused. At a stricter isolation level, reads would be from before
+/// the lock was granted. Only a warning tells that a commit has not waited for the standbys.
 const BEGINNING: &str = "
+    BEGIN ISOLATION LEVEL READ COMMITTED;
+    SET LOCAL client_min_messages = warning;
     SELECT set_config('synchronous_commit', 'on', true)
         WHERE current_setting('synchronous_commit') <> 'remote_apply';
     SET LOCAL idle_in_transaction_session_timeout = '60s';
@@ -41,7 +44,7 @@ const ROWS_MAX: usize = 50_000;
 
 pub struct Postgresql {
     database: driftwood_postgres::Database,
-    client: Option<Client>,
+    client: Option<Connection>,
 }
 
 impl Postgresql {
@@ -55,32 +58,51 @@ impl Database for Postgresql {
         let is_new = self.client.is_none();
         // The connection is kept only if all goes well.
         let mut client = self.client.take().map_or_else(|| self.database.connect(), Ok)?;
-        // At a stricter level, reads would be from before the lock was granted.
-        let begin = client.build_transaction().isolation_level(IsolationLevel::ReadCommitted);
-        let mut transaction = begin.start()?;
-        transaction.batch_execute(&[BEGINNING, KEEP_SCHEMA].concat())?;
+        client.batch_execute(&[BEGINNING, KEEP_SCHEMA].concat())?;
         if is_new {
-            transaction.batch_execute(OWN_TABLES)?;
-            transaction.batch_execute(history::CREATE_TABLE)?;
+            client.batch_execute(OWN_TABLES)?;
+            client.batch_execute(&add_table("driftwood_export_commits", history::CREATE_TABLE))?;
+            client.batch_execute(&add_table(refused::TABLE, refused::CREATE_TABLE))?;
         }
-        work(&mut transaction)?;
-        transaction.commit()?;
+        work(&mut client)?;
+        client.batch_execute("COMMIT")?;
         self.client = Some(client);
         Ok(())
     }
 
     fn is_transient(&self, error: &anyhow::Error) -> bool {
-        error.downcast_ref().is_some_and(driftwood_postgres::is_transient)
+        driftwood_postgres::is_transient(error)
     }
 }
 
-impl Transaction for postgres::Transaction<'_> {
+/// Makes a table that a destination of an earlier release lacks. Each role that may read or write
+/// `driftwood_export`, as those of backups and spares do, may do the same with it.
+fn add_table(name: &str, create: &str) -> String {
+    format!(
+        "DO $$ DECLARE granted record; BEGIN
+            IF to_regclass(format('%I.{name}', current_schema())) IS NOT NULL THEN RETURN; END IF;
+            {create};
+            FOR granted IN
+                SELECT acl.* FROM pg_class c, aclexplode(coalesce(relacl, acldefault('r', relowner))) acl
+                WHERE c.oid = 'driftwood_export'::regclass AND privilege_type IN ('SELECT', 'UPDATE')
+            LOOP
+                EXECUTE format(
+                    'GRANT %s ON {name} TO %s',
+                    replace(granted.privilege_type, 'UPDATE', 'INSERT, UPDATE, DELETE'),
+                    CASE granted.grantee WHEN 0 THEN 'PUBLIC' ELSE granted.grantee::regrole::text END
+                );
+            END LOOP;
+        END $$"
+    )
+}
+
+impl Transaction for Connection {
     fn run(&mut self, statement: &str) -> Result<()> {
-        Ok(self.batch_execute(statement)?)
+        self.batch_execute(statement)
     }
 
     fn triples(&mut self, query: &str) -> Result<Vec<[i64; 3]>> {
-        let rows = self.query_typed(query, &[])?.into_iter();
+        let rows = self.query(query, &[])?.into_iter();
         rows.map(|row| Ok([row.try_get(0)?, row.try_get(1)?, row.try_get(2)?])).collect()
     }
 
@@ -92,7 +114,7 @@ impl Transaction for postgres::Transaction<'_> {
     fn set_state(&mut self, state: &str) -> Result<()> {
         let upsert = "INSERT INTO driftwood_export (state, committed_at) VALUES ($1, now())
             ON CONFLICT (one) DO UPDATE SET state = $1, committed_at = now()";
-        Ok(self.execute(upsert, &[&state]).map(drop)?)
+        self.execute(upsert, &[&state]).map(drop)
     }
 
     fn prepare_table(&mut self, tally: &Relation) -> Result<bool> {
@@ -111,22 +133,24 @@ impl Transaction for postgres::Transaction<'_> {
         let upsert =
             "INSERT INTO driftwood_export_marks SELECT * FROM unnest($1::bytea[], $2::bytea[])
             ON CONFLICT (writer) DO UPDATE SET mark = excluded.mark";
-        Ok(self.execute(upsert, &[&writers, &marks]).map(drop)?)
+        self.execute(upsert, &[&writers, &marks]).map(drop)
     }
 
     fn merge(&mut self, tally: &Relation, rows: &[(Key, Value)]) -> Result<()> {
-        let arrays = (1..).zip(&tally.columns).map(|(n, it)| format!("${n}::text[]::{}[]", it.ty));
-        let source = format!("SELECT * FROM unnest({})", sql::list(arrays));
-        let upsert = self.prepare(&sql::upsert(tally, &source))?;
-        for rows in rows.chunks(ROWS_MAX) {
-            let column = |at: usize| {
-                Vec::from_iter(rows.iter().map(|(key, value)| text(key.get(at).unwrap_or(value))))
-            };
-            let columns = Vec::from_iter((0..tally.columns.len()).map(column));
-            let columns = Vec::from_iter(columns.iter().map(|it| it as &(dyn ToSql + Sync)));
-            self.execute(&upsert, &columns)?;
-        }
-        Ok(())
+        let cells = |(key, value): &(Key, Value)| {
+            Vec::from_iter(key.iter().chain([value]).take(tally.columns.len()).map(text))
+        };
+        rows.chunks(ROWS_MAX).try_for_each(|rows| {
+            refused::merge_or_keep(self, tally, &Vec::from_iter(rows.iter().map(cells)))
+        })
+    }
+
+    fn retry_refused(&mut self, tally: &Relation) -> Result<()> {
+        refused::retry(self, tally)
+    }
+
+    fn count_refused(&mut self) -> Result<u64> {
+        refused::count(self)
     }
 }
 

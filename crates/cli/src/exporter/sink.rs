@@ -35,7 +35,11 @@ pub trait Transaction {
     fn prepare_table(&mut self, tally: &Relation) -> Result<bool>;
     fn marks(&mut self, writers: &[&[u8]]) -> Result<BTreeMap<WriterKey, Vec<u8>>>;
     fn set_marks(&mut self, marks: &[(&[u8], &[u8])]) -> Result<()>;
+    /// Sets aside the rows that the table refuses.
     fn merge(&mut self, tally: &Relation, rows: &[(Key, Value)]) -> Result<()>;
+    /// Merges some of those again, each in its turn.
+    fn retry_refused(&mut self, tally: &Relation) -> Result<()>;
+    fn count_refused(&mut self) -> Result<u64>;
 }
 
 /// The one row of the table `driftwood_export`.
@@ -84,6 +88,8 @@ pub struct Sink {
     told: Option<Destination>,
     /// The numbers of this exporter's commits.
     series: Option<Series>,
+    /// How many rows were set aside, as of the last round or retry.
+    pub refused: u64,
 }
 
 pub struct Commit {
@@ -99,7 +105,15 @@ impl Sink {
         } else {
             Box::new(Folder::new(to)?)
         };
-        Ok(Self { database, cluster, patience, tables: BTreeMap::new(), told: None, series: None })
+        Ok(Self {
+            database,
+            cluster,
+            patience,
+            tables: BTreeMap::new(),
+            told: None,
+            series: None,
+            refused: 0,
+        })
     }
 
     pub fn destination(&mut self) -> Result<Destination> {
@@ -126,7 +140,7 @@ impl Sink {
     /// Adds what is new in `pages`. If a commit's outcome is unknown, to repeat it adds nothing twice.
     pub fn commit(&mut self, app: &App, pages: &[&Page]) -> Result<Commit> {
         let (told, mut untried) = (self.told, self.series.take());
-        let (commit, series) = self.transact(|state, transaction| {
+        let (commit, series, refused) = self.transact(|state, transaction| {
             // A failed attempt may have been committed, and its number told to edges by another exporter.
             let mut series = untried.take();
             let round = Round::new(state.destination, pages.iter().copied())?;
@@ -146,10 +160,25 @@ impl Sink {
                 let numbered = history::record(transaction, state.destination, series)?;
                 state.destination.commits = series.insert(numbered).last;
             }
-            Ok((Commit { destination: state.destination, updates: additions.updates }, series))
+            let commit = Commit { destination: state.destination, updates: additions.updates };
+            Ok((commit, series, transaction.count_refused()?))
         })?;
-        (self.told, self.series) = (Some(commit.destination), series);
+        (self.told, self.series, self.refused) = (Some(commit.destination), series, refused);
         Ok(commit)
+    }
+
+    /// Tries some of the rows that are set aside. Says whether any was taken.
+    pub fn retry_refused(&mut self, app: &App) -> Result<bool> {
+        let (before, after) = self.transact(|state, transaction| {
+            let before = transaction.count_refused()?;
+            for (id, _) in app.relations().filter(|(_, it)| before > 0 && it.is_exported()) {
+                let table = state.table(app, id, transaction)?;
+                transaction.retry_refused(&table)?;
+            }
+            Ok((before, transaction.count_refused()?))
+        })?;
+        self.refused = after;
+        Ok(after < before)
     }
 
     fn transact<T>(

@@ -66,6 +66,11 @@ fn describe(event: &Event) -> String {
             .into(),
         Event::Comparing { tables } if tables.is_empty() => "The publication has no tables.".into(),
         Event::Comparing { tables } => format!("Comparing every row of {}.", tables.join(", ")),
+        Event::Replaced { tables } => format!(
+            "Replaced in PostgreSQL, and so no longer published: {}. The cluster is not current \
+             until you run ALTER PUBLICATION … ADD TABLE.",
+            tables.join(", ")
+        ),
         Event::Polling => "Replication starts when PostgreSQL's open transactions have ended. \
             Until then, the tables are compared again and again."
             .into(),

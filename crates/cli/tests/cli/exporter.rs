@@ -221,6 +221,28 @@ fn a_running_exporter_follows_a_new_file_and_keeps_tallies_with_like_names_apart
 }
 
 #[test]
+fn a_refused_row_holds_up_no_other_and_counts_once_when_the_table_takes_it() {
+    let (postgres, (_edges, desk, mut client)) = (Postgres::start(), edges(1));
+    let (mut due, rng) = (Bills::new(), &mut StdRng::seed_from_u64(9));
+    let alter =
+        |how| postgres.client().batch_execute(&format!("ALTER TABLE billing {how}")).unwrap();
+    desk.run(&once(&postgres.url()));
+    alter("ADD CONSTRAINT known CHECK (game < 99)");
+    for _ in 0..2 {
+        client.write(vec![add("billing", json!([99, "将棋 🎲"]), 7)], Durability::Safe).unwrap();
+        bill(&mut client, &mut due, rng);
+        desk.fails(&once(&postgres.url()), "driftwood_export_refused");
+        assert_eq!(bills_in(&postgres).unwrap(), due);
+    }
+    alter("DROP CONSTRAINT known");
+    due.insert((99, "将棋 🎲".into()), 14);
+    for _ in 0..2 {
+        desk.run(&once(&postgres.url()));
+        assert_eq!(bills_in(&postgres).unwrap(), due);
+    }
+}
+
+#[test]
 fn a_destination_that_would_lack_some_writes_is_refused() {
     let (_edges, desk, mut client) = edges(3);
     let (mut due, rng) = (Bills::new(), &mut StdRng::seed_from_u64(3));

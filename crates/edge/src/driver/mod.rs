@@ -299,8 +299,9 @@ impl Driver {
 
     fn handle_request(&mut self, request: Request, replier: Replier) {
         let shell = &mut self.shell;
+        // A drain makes room. What it drops is only held, and at worst is given out again.
         if let Some(failure) = shell.outage.failure()
-            && !matches!(request, Request::Reach(_))
+            && !matches!(request, Request::Reach(_) | Request::Drain(_))
         {
             return replier.send(Err(failure.clone()));
         }

@@ -44,32 +44,63 @@ pub(super) async fn deliver(hook: &Hook, rank: usize) -> Result<Infallible, Queu
         // A wiped edge takes every row of the view for new. Another sender's receipt corrects that.
         let is_alone = idle_at.max(told_at).elapsed() >= RECEIPT_WAIT;
         let due = waiting.into_iter().filter(|it| has_turn && (it.position <= told || is_alone));
-        let due = Vec::from_iter(due.map(|it| it.event));
+        let (due, failures): (Vec<_>, Vec<_>) = due.map(|it| (it.event, it.failures)).unzip();
         if due.is_empty() {
             // The newest may never be due, if events come without a pause.
             has_failed = false;
             sleep(POLL).await;
-        } else if attempt(hook, &receiver, due).await? {
-            *lock(&hook.delivered_at) = Some(Instant::now());
-            backoff = Duration::ZERO;
-        } else {
-            has_failed = true;
-            // A new one reads the system's CAs again, which an operator may have mended.
-            receiver = Receiver::new(hook.webhook.clone());
-            backoff = (backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
-            sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            continue;
+        }
+        let outcome = attempt(hook, &receiver, due).await?;
+        has_failed |= outcome != Outcome::Delivered;
+        match outcome {
+            Outcome::Delivered => {
+                *lock(&hook.delivered_at) = Some(Instant::now());
+                backoff = Duration::ZERO;
+            }
+            // It may take other events, so the long pause comes once each has been tried as often.
+            Outcome::Refused if has_event_within(hook, failures[0]).await? => {
+                backoff = backoff.max(BACKOFF_MIN);
+                sleep(POLL).await;
+            }
+            Outcome::Refused | Outcome::Away => {
+                // A new one reads the system's CAs again, which an operator may have mended.
+                receiver = Receiver::new(hook.webhook.clone());
+                backoff = (backoff * 2).clamp(BACKOFF_MIN, BACKOFF_MAX);
+                sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            }
         }
     }
 }
 
-/// Posts `events` side by side. Says whether the receiver took any.
-async fn attempt(hook: &Hook, receiver: &Receiver, events: Vec<Event>) -> Result<bool, QueueError> {
+/// What became of some requests that were made side by side.
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    /// At least one was taken.
+    Delivered,
+    Refused,
+    Away,
+}
+
+/// Whether an event waits that has failed at most so often.
+async fn has_event_within(hook: &Hook, failures: i64) -> Result<bool, QueueError> {
+    let next = hook.with_queue(|queue| queue.next(1, false)).await?;
+    Ok(next.iter().any(|it| it.failures <= failures))
+}
+
+/// Posts `events` side by side.
+async fn attempt(
+    hook: &Hook,
+    receiver: &Receiver,
+    events: Vec<Event>,
+) -> Result<Outcome, QueueError> {
     let outcomes = join_all(events.iter().map(|event| receiver.post(event.clone()))).await;
+    let is_away = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| !it.is_refusal));
     let (mut delivered, mut failed, mut failure) = (Vec::new(), Vec::new(), None);
     for (Event { key, .. }, outcome) in events.into_iter().zip(outcomes) {
         let keys = if outcome.is_ok() { &mut delivered } else { &mut failed };
         keys.push(key);
-        failure = outcome.err().or(failure);
+        failure = outcome.err().map(|it| it.why).or(failure);
     }
     let before = std::mem::replace(&mut lock(&hook.status).last_failure, failure.clone());
     if let Some(why) = failure.filter(|why| Some(why) != before.as_ref()) {
@@ -79,7 +110,11 @@ async fn attempt(hook: &Hook, receiver: &Receiver, events: Vec<Event>) -> Result
             "a webhook has failed, and will be tried again"
         );
     }
-    let has_delivered = !delivered.is_empty();
+    let outcome = match delivered.is_empty() {
+        false => Outcome::Delivered,
+        true if is_away => Outcome::Away,
+        true => Outcome::Refused,
+    };
     hook.with_queue(move |queue| queue.settle(&delivered, &failed, now_s())).await?;
-    Ok(has_delivered)
+    Ok(outcome)
 }

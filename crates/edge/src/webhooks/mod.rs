@@ -64,6 +64,8 @@ struct Hook {
     told: AtomicI64,
     /// For each other sender, the position up to which it has all of the queue.
     receipts: Mutex<BTreeMap<EdgeId, i64>>,
+    /// The position of the newest waiting event that the other senders have had time to copy.
+    due: AtomicI64,
     /// The edges whose last offer completed the copy of their queue in this one.
     copied_from: Mutex<BTreeSet<EdgeId>>,
     /// Whether the last look at the view succeeded, so that the next finds every change since.
@@ -116,7 +118,10 @@ impl Hooks {
     pub fn status(&self) -> Vec<WebhookStatus> {
         let status = |hook: &Arc<Hook>| {
             let copied_from = Some(lock(&hook.copied_from).iter().map(|edge| edge.0).collect());
-            WebhookStatus { copied_from, ..lock(&hook.status).clone() }
+            let has_all =
+                |(edge, &told): (&EdgeId, &i64)| (told >= hook.due.load(Relaxed)).then_some(edge.0);
+            let copied_to = Some(lock(&hook.receipts).iter().filter_map(has_all).collect());
+            WebhookStatus { copied_from, copied_to, ..lock(&hook.status).clone() }
         };
         lock(&self.running).values().map(status).collect()
     }
@@ -135,7 +140,8 @@ impl Hook {
         let status =
             WebhookStatus { id: name_of(id), view: webhook.view.clone(), ..Default::default() };
         let (status, relieved_at) = (status.into(), Instant::now().into());
-        let (queue, delivered_at, told, receipts, copied_from, is_watching) = Default::default();
+        let (queue, delivered_at, told, receipts, due, copied_from, is_watching) =
+            Default::default();
         Self {
             id,
             webhook,
@@ -145,6 +151,7 @@ impl Hook {
             relieved_at,
             told,
             receipts,
+            due,
             copied_from,
             is_watching,
         }
@@ -200,8 +207,13 @@ impl Hook {
 
     /// Forgets old deliveries, and keeps the status current. At a former sender it ends once nothing waits.
     async fn keep_tidy(&self, is_sender: bool) -> Result<(), QueueError> {
+        let mut earlier = None;
         loop {
-            let backlog = self.with_queue(|queue| queue.tidy(now_s())).await?;
+            let look =
+                |queue: &mut Queue| Ok((queue.tidy(now_s())?, queue.last_waiting()?.unwrap_or(0)));
+            let (backlog, newest) = self.with_queue(look).await?;
+            // That of the look before, or steady events would always have some copy under way.
+            self.due.store(earlier.replace(newest).unwrap_or(newest), Relaxed);
             {
                 let mut status = lock(&self.status);
                 (status.waiting, status.waited_s) = (backlog.events, backlog.waited_s);

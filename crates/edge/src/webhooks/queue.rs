@@ -76,6 +76,8 @@ pub(super) struct News {
 /// An event that waits, at its position.
 pub(super) struct Waiting {
     pub position: i64,
+    /// How often this edge has posted it in vain.
+    pub failures: i64,
     pub event: Event,
 }
 
@@ -140,11 +142,12 @@ impl Queue {
             false => "ORDER BY failures, position",
         };
         let sql = format!(
-            "SELECT position, key, body FROM events WHERE body IS NOT NULL {order} LIMIT ?"
+            "SELECT position, key, body, failures FROM events WHERE body IS NOT NULL {order} LIMIT ?"
         );
         let mut select = self.database.prepare_cached(&sql)?;
         let waiting = select.query_and_then([count], |row| {
-            Ok(Waiting { position: row.get(0)?, event: self.check(row.get(1)?, row.get(2)?)? })
+            let event = self.check(row.get(1)?, row.get(2)?)?;
+            Ok(Waiting { position: row.get(0)?, failures: row.get(3)?, event })
         })?;
         waiting.collect()
     }

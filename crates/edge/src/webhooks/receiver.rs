@@ -21,6 +21,22 @@ use crate::outside;
 const ATTEMPT_TIME_MAX: Duration = Duration::from_secs(15);
 /// An answer is read only so that its connection can be used again.
 const ANSWER_BYTES_MAX: u64 = 64 << 10;
+/// Answers that say that the receiver is busy or away, and nothing of the event.
+const AWAY_STATUSES: [u16; 5] = [408, 429, 502, 503, 504];
+
+/// Why an event was not delivered.
+pub(super) struct Undelivered {
+    /// Operators read it, so it has no part of the address.
+    pub why: String,
+    /// Whether the receiver is at work, and so may take another event.
+    pub is_refusal: bool,
+}
+
+impl<T: Into<String>> From<T> for Undelivered {
+    fn from(why: T) -> Self {
+        Self { why: why.into(), is_refusal: false }
+    }
+}
 
 #[derive(Clone)]
 pub(super) struct Receiver {
@@ -34,15 +50,15 @@ impl Receiver {
         Self { webhook: webhook.into(), agent: Arc::default() }
     }
 
-    /// Succeeds on a 2xx. Operators read the error, so it has no part of the address.
-    pub async fn post(&self, event: Event) -> Result<(), String> {
+    /// Succeeds on a 2xx.
+    pub async fn post(&self, event: Event) -> Result<(), Undelivered> {
         // Not in the runtime's small pool, which a slow receiver would fill.
         let (receiver, (sender, outcome)) = (self.clone(), oneshot::channel());
         _ = thread::Builder::new().spawn(move || _ = sender.send(receiver.post_blocking(&event)));
         outcome.await.unwrap_or_else(|_| Err("the edge could not start a thread".into()))
     }
 
-    fn post_blocking(&self, event: &Event) -> Result<(), String> {
+    fn post_blocking(&self, event: &Event) -> Result<(), Undelivered> {
         let (Webhook { url, secret, .. }, timestamp) = (&*self.webhook, now_s());
         let agent = self.agent.get_or_init(|| outside::agent_for(url, ATTEMPT_TIME_MAX)).clone()?;
         let request = agent
@@ -58,7 +74,10 @@ impl Receiver {
         let status = answer.status();
         let mut body = answer.into_body().into_with_config().limit(ANSWER_BYTES_MAX).reader();
         _ = io::copy(&mut body, &mut io::sink());
-        if status.is_success() { Ok(()) } else { Err(format!("the receiver answered {status}")) }
+        status.is_success().then_some(()).ok_or_else(|| Undelivered {
+            why: format!("the receiver answered {status}"),
+            is_refusal: !AWAY_STATUSES.contains(&status.as_u16()),
+        })
     }
 }
 

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use driftwood_flow::{App, Claims, RelationId, Row};
+use driftwood_flow::{App, Calendar, Claims, Date, RelationId, Row};
 use driftwood_protocol::device::DeviceError;
 use tokio::time::sleep;
 
@@ -27,6 +27,8 @@ struct Look {
     cursor: Cursor,
     app: Arc<App>,
     view: RelationId,
+    /// Empty, unless the view depends on the date.
+    calendar: Calendar,
 }
 
 enum Changes {
@@ -49,11 +51,14 @@ pub(crate) fn find_view(app: &App, name: &str) -> Result<RelationId, Failure> {
 
 pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, QueueError> {
     let mut cursor = None;
+    // The latest date that this edge has shown since `cursor`, ahead of the agreed one.
+    let mut unagreed: Option<Date> = None;
     loop {
         let name = hook.webhook.view.clone();
         let look = move |committed: &mut Committed| look(committed, &name, cursor);
-        let is_news =
-            move |it: &Result<Look, _>| !it.as_ref().is_ok_and(|it| Some(it.cursor) == cursor);
+        let is_news = move |it: &Result<Look, _>| {
+            !it.as_ref().is_ok_and(|it| Some(it.cursor) == cursor && unagreed.is_none())
+        };
         // After a failure it reads instead, since clients may have taken every place to wait in.
         let found = match hook.is_watching.load(Relaxed) {
             true => inbox.wait(move |it| Some(look(it)).filter(is_news)).await.flatten(),
@@ -61,7 +66,15 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
         };
         hook.is_watching.store(found.is_ok(), Relaxed);
         match found {
+            // This edge's clock may be wrong, and an event cannot be taken back.
+            Ok(Look { calendar, .. }) if calendar.today > calendar.agreed => {
+                unagreed = calendar.today.max(unagreed);
+                sleep(PAUSE).await;
+            }
+            // It was wrong, so the steps since the cursor have rows whose day has not come.
+            Ok(look) if unagreed > look.calendar.agreed => (cursor, unagreed) = (None, None),
             Ok(look) => {
+                unagreed = None;
                 cursor = Some(look.cursor);
                 if record(hook, look).await? {
                     hook.set_blocked(None);
@@ -97,8 +110,12 @@ fn look(committed: &mut Committed, name: &str, cursor: Option<Cursor>) -> Result
         let message = format!("{name} has more than {ROWS_MAX} rows");
         return Err(Failure::new(ErrorCode::TooLarge, message));
     }
+    let calendar = Some(committed.replica().calendar()).filter(|_| app.follows_calendar(view));
+    let calendar = calendar.unwrap_or_default();
+    // Nothing is recorded until the date is agreed, so no snapshot is needed.
+    let steps = steps.or_else(|| (calendar.today > calendar.agreed).then(Vec::new));
     let changes = steps.map_or_else(|| Changes::Snapshot(rows.iter().collect()), Changes::Steps);
-    Ok(Look { changes, cursor: head, app, view })
+    Ok(Look { changes, cursor: head, app, view, calendar })
 }
 
 /// Says whether the queue had room for every new row.

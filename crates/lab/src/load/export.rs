@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use driftwood_postgres::Database;
+use driftwood_postgres::{Connection, Database};
 
 use super::{cluster::Usage, run::Run, score::Waits};
 
@@ -105,7 +105,7 @@ impl Exporter {
         child.map(Process).with_context(|| format!("cannot start {}", self.program.display()))
     }
 
-    fn read(&self, database: &mut postgres::Client) -> Result<Vec<u64>> {
+    fn read(&self, database: &mut Connection) -> Result<Vec<u64>> {
         let mut counts = vec![0; self.run.plan.campaign_count()];
         for row in database.query("SELECT campaign, count FROM impressions", &[])? {
             let campaign = self.run.model.campaign(row.try_get(0)?)?;

@@ -1,6 +1,6 @@
 //! The login of a replication connection.
 
-use postgres::{Config, config, fallible_iterator::FallibleIterator};
+use postgres::{config, fallible_iterator::FallibleIterator};
 use postgres_protocol::{
     authentication::{
         md5_hash,
@@ -8,6 +8,7 @@ use postgres_protocol::{
     },
     message::{backend::Message, frontend},
 };
+use tokio_postgres::Config;
 
 use super::{Replication, ReplicationError, Result};
 
