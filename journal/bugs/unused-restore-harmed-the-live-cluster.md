@@ -16,7 +16,7 @@ After a real restore and a new CA, old machines served on, and called writes saf
 
 **Wrong guesses.** To name the restore in certificates would have spared the second dial. But a certificate cannot say that its edge has data, so an unused restore could again have stopped live edges.
 
-**Tests.** `new-machine-after-an-unused-restore-loses-saved-writes`, `two-new-machines-after-an-unused-restore-stop-the-rest`, `old-machines-call-writes-safe-after-a-restore-and-a-new-ca`, `restore-hands-out-the-certificate-of-an-undone-seat`.
+**Tests.** `new-machine-after-an-unused-restore-loses-saved-writes`, `two-new-machines-after-an-unused-restore-stop-the-rest`, `old-machines-call-writes-safe-after-a-restore-and-a-new-ca`, `restore-hands-out-the-certificate-of-an-undone-seat`, `empty-disks-after-a-restore-serve-an-empty-list`.
 
 **Cost.** Anyone who reaches the port for edges can read the greeting: the cluster's id, the seat, its address and the restore's number. The certificate already showed all but the last. A refused dial takes two handshakes.
 

@@ -19,7 +19,7 @@ use driftwood_client::{
 use driftwood_edge::cluster::{ClusterFolder, Credentials, Rotation, is_endorsed};
 use driftwood_lattice::Lattice;
 use driftwood_protocol::{
-    Charter, Coordinator, EdgeId, Endorsement, Goal, Progress, Seals, Testimony,
+    Charter, Coordinator, EdgeId, Endorsement, Goal, Progress, Seals, Testimony, Versions,
 };
 use indicatif::ProgressBar;
 use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
@@ -60,7 +60,7 @@ impl Options {
 /// One run of such a command.
 pub struct Change {
     pub folder: ClusterFolder,
-    /// The greatest that it has met.
+    /// The greatest that it has met, without the SQL files.
     pub charter: Charter,
     profile: Profile,
     /// The CA that the folder trusted at first. A rotation must still hear of what that one endorsed.
@@ -238,14 +238,16 @@ impl Change {
     }
 
     /// What may be believed of the charter that `edge` gave. The next post endorses all that is
-    /// learned, so a stolen edge's keys must not be among it.
+    /// learned, so a stolen edge's keys must not be among it. Nor are its SQL files, which only
+    /// `apply` passes on: an empty edge has the one that it was started with, applied or not.
     pub fn vet(&self, edge: EdgeId, charter: &Charter) -> Charter {
         let is_good = |Endorsement { subject, proof }: &Endorsement| {
             [&self.first_ca, &self.profile.ca]
                 .iter()
                 .any(|ca| is_endorsed(ca, subject.as_bytes(), proof))
         };
-        let vetted = self.charter.vet(charter, is_good);
+        let vetted =
+            Charter { versions: Versions::default(), ..self.charter.vet(charter, is_good) };
         let is_suspect = charter.restoration >= self.charter.restoration
             && self.charter.joined(&vetted).lacks_keys_of(charter);
         let mut suspects = self.suspects.lock().unwrap_or_else(PoisonError::into_inner);
@@ -271,7 +273,13 @@ impl Change {
     /// Fails, before anything is changed, if the folder cannot endorse a change of seats.
     pub fn check_has_authority(&self) -> Result<()> {
         let endorsed = self.folder.endorse_charter(&self.charter);
-        endorsed.map(drop).context("changing the layout or the roster needs authority/ca.key")
+        endorsed.context("changing the layout or the roster needs authority/ca.key")?;
+        ensure!(
+            self.folder.has_present_key(Rotation::Authority, &self.charter),
+            "changing the layout or the roster needs the present authority/ca.key; use the folder \
+             from which the authority was last rotated"
+        );
+        Ok(())
     }
 
     /// Takes in what some edges know, and says whether one of them has caught up.

@@ -46,10 +46,11 @@ pub fn run(options: &Options) -> Result<()> {
         // The new machine may be the first to tell the others, and has only cluster.toml to show.
         charter.endorsements.merge(&change.folder.endorse_charter(&charter)?.into());
     }
-    change.learn(&charter)?;
     let layout = change.charter.layout.clone();
     let mates = layout.ledgers_of(edge).flat_map(|ledger| layout.keepers(ledger));
-    change.amend(mates.chain(Election::electors(&layout)).copied())?;
+    // If an edge refuses the tenure, the folder must not get it, or its next command would spread it.
+    change.offer(&charter, mates.chain(Election::electors(&layout)).copied())?;
+    change.learn(&charter)?;
     change.equip(edge)?;
 
     while let Some(what) = shortfall(&mut change, edge)? {

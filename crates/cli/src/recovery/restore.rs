@@ -66,6 +66,13 @@ impl Plan {
         serde_json::from_slice(&fs::read(target.join(Self::FILE_NAME)).ok()?).ok()
     }
 
+    /// Whether the cluster's folder, which has `recorded`, has learned anything since this was decided.
+    fn is_outdated_by(&self, recorded: &Charter) -> bool {
+        let Charter { layout, roster, keys, secrets, issuers, settings, .. } = recorded.clone();
+        let parts = Charter { roster, keys, secrets, issuers, settings, ..layout.into() };
+        self.since.restoration < recorded.restoration || self.since.clone().amend(&parts)
+    }
+
     fn save(&self, draft: &Path) -> Result<()> {
         let file = File::create(draft.join(Self::FILE_NAME))?;
         serde_json::to_writer(&file, self)?;
@@ -105,6 +112,11 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
                 && earlier.as_ref().is_none_or(|earlier| earlier.charter == it.charter)
         };
         if let Some(plan) = Plan::load(target).filter(is_of_this_restore) {
+            ensure!(
+                !plan.is_outdated_by(&folder.file().charter()),
+                "{} is from an interrupted restore, and the cluster has changed since; move it away first",
+                target.display()
+            );
             earlier = Some(plan);
             continue;
         }

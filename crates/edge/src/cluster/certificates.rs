@@ -107,14 +107,23 @@ impl Authority {
         names.extend(hosts.into_iter().map(str::to_owned));
         names
             .extend((generation > 0).then(|| format!("generation-{generation}.driftwood.invalid")));
-        self.sign(names, seat_name(seat, tenure))
+        Ok(self.sign(names, seat_name(seat, tenure))? + &self.introductions)
     }
 
     /// Certificates in PEM which prove that the holder of this key asks for `subject`. Being a
-    /// chain, they convince an edge that still trusts the authority before this one.
-    pub fn endorse(&self, subject: &[u8]) -> Result<String, rcgen::Error> {
+    /// chain, they convince an edge that trusts an authority before this one, as far back as the
+    /// `former` introductions reach.
+    pub fn endorse(&self, subject: &[u8], former: &str) -> Result<String, rcgen::Error> {
         let pem = self.sign([endorsement_name(subject)].into(), "endorsement".into())?;
-        Ok(split_key(&pem).1.to_owned())
+        Ok(split_key(&pem).1.to_owned() + &self.introductions_with(former))
+    }
+
+    /// Its introductions, and then as many `former` ones as a verifier would follow.
+    pub fn introductions_with(&self, former: &str) -> String {
+        let own = self.introductions.split(CERTIFICATE_START).skip(1);
+        let former = former.split(CERTIFICATE_START).skip(1);
+        let all = own.chain(former.filter(|it| !self.introductions.contains(it)));
+        all.take(INTRODUCTIONS_MAX).flat_map(|it| [CERTIFICATE_START, it]).collect()
     }
 
     fn sign(&self, names: BTreeSet<String>, common_name: String) -> Result<String, rcgen::Error> {
@@ -127,7 +136,7 @@ impl Authority {
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         let key = generate_key()?;
         let certificate = params.signed_by(&key, &self.issuer)?.pem();
-        Ok(key.serialize_pem() + &certificate + &self.introductions)
+        Ok(key.serialize_pem() + &certificate)
     }
 
     fn new(cluster_id: u64, key: KeyPair, introductions: String) -> Result<Self, rcgen::Error> {

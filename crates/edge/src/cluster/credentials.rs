@@ -59,7 +59,7 @@ impl ClusterFolder {
     /// Proof that the holder of `authority/ca.key` asks for `subject`, fit for a header. Edges want
     /// that for a change of keys or seats, since a token may have been stolen.
     pub fn endorse(&self, subject: &[u8]) -> Result<String, ClusterError> {
-        Ok(self.authority()?.endorse(subject)?.replace('\n', "|"))
+        Ok(self.authority()?.endorse(subject, &self.former_introductions()?)?.replace('\n', "|"))
     }
 
     /// The same for a charter.

@@ -15,7 +15,10 @@ use super::{
     folder::{CA_KEY, TOKEN_KEY},
     token,
 };
-use crate::tls::authority_fingerprint;
+use crate::tls::{authority_fingerprint, is_endorsed};
+
+/// The introductions that edges' certificates no longer have.
+const FORMER_INTRODUCTIONS: &str = "authority/former-introductions.pem";
 
 /// A rotation that makes a secret for the whole cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +49,7 @@ impl ClusterFolder {
         let secret = match rotation {
             Rotation::TokenKey => token::generate_key(),
             Rotation::SealKey => new_seal_key(),
-            Rotation::Authority if path.exists() => read(&path)?,
+            Rotation::Authority if self.is_rotating(rotation) => read(&path)?,
             Rotation::Authority if self.authority()?.may_have_successor() => {
                 self.authority()?.successor()?.to_pem()
             }
@@ -70,6 +73,15 @@ impl ClusterFolder {
     /// Whether such a rotation has begun here, and has not ended.
     pub fn is_rotating(&self, rotation: Rotation) -> bool {
         self.next_path(rotation).exists()
+            && (rotation != Rotation::Authority || self.may_take_next_authority().unwrap_or(true))
+    }
+
+    /// Whether the CA of an earlier run is `ca.key`, or was introduced by it. If that run was refused
+    /// under an outdated `ca.key`, it is neither, and no edge would trust it.
+    fn may_take_next_authority(&self) -> Result<bool, ClusterError> {
+        let next =
+            Authority::from_pem(self.file().id, &read(&self.next_path(Rotation::Authority))?)?;
+        Ok(is_endorsed(&self.authority()?.root(), &[], &next.endorse(&[], "")?))
     }
 
     /// Notes that every edge has taken the new key.
@@ -160,11 +172,19 @@ impl ClusterFolder {
         self.refresh_operator().map(|()| root)
     }
 
-    /// Leaves the introductions out of later certificates.
+    /// Leaves the introductions out of later certificates. Endorsements keep them: a restore may bring
+    /// back an earlier CA, and its edges must still believe what this one has dropped.
     pub fn drop_introductions(&self) -> Result<(), ClusterError> {
         let mut authority = self.authority()?;
+        let former = authority.introductions_with(&self.former_introductions()?);
+        write_public(&self.path().join(FORMER_INTRODUCTIONS), &former)?;
         authority.introductions.clear();
         Ok(write_secret(&self.path().join(CA_KEY), &authority.to_pem())?)
+    }
+
+    pub(super) fn former_introductions(&self) -> Result<String, ClusterError> {
+        let path = self.path().join(FORMER_INTRODUCTIONS);
+        Ok(if path.exists() { read(&path)? } else { String::new() })
     }
 
     fn next_path(&self, rotation: Rotation) -> PathBuf {

@@ -6,7 +6,7 @@
 use std::{fs, io, path::PathBuf, sync::Arc};
 
 use driftwood_api::files::write_secret;
-use driftwood_protocol::{Charter, Edge, Millis};
+use driftwood_protocol::{Charter, Edge, Millis, Versions};
 
 /// After a failed write, the next try waits this long.
 const RETRY_MS: Millis = 5_000;
@@ -44,9 +44,11 @@ impl RulesFile {
             {
                 rules.versions = kept.versions.clone();
             }
-            // The only edge of a cluster goes back with its disk, as its operator expects.
-            let has_peers = charter.layout.edges().nth(1).is_some();
-            if has_peers && self.rules.as_ref() != Some(&rules) {
+            // The SQL file of a cluster's only edge goes back with its disk, as its operator expects.
+            if charter.layout.edges().nth(1).is_none() {
+                rules.versions = Versions::default();
+            }
+            if self.rules.as_ref() != Some(&rules) {
                 (self.rules, self.is_unwritten) = (Some(rules), true);
             }
         }

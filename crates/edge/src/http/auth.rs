@@ -20,8 +20,10 @@ use crate::{
     tokens::{Pass, TokenError},
 };
 
-/// The routes by which an operator sees that an edge lacks the seal key, and gives it one.
-const ROUTES_WITHOUT_SEAL: [&str; 8] = [
+/// The routes by which an operator sees that an edge lacks the seal key, and gives it one. The export
+/// is among them, since a retired edge is given no new key, and must still be drained.
+const ROUTES_WITHOUT_SEAL: [&str; 9] = [
+    "/v1/export",
     "/v1/whoami",
     "/v1/status",
     "/v1/cluster",

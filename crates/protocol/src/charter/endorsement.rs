@@ -232,8 +232,8 @@ impl Trust {
     }
 
     fn lasting(&self) -> Self {
-        let revocation_floor_s = self.revocation_floor_s;
-        Self { keys: self.keys.lasting(), revocation_floor_s, ..Self::default() }
+        let (revocation_floor_s, issuers) = (self.revocation_floor_s, self.issuers.clone());
+        Self { keys: self.keys.lasting(), revocation_floor_s, issuers, ..Self::default() }
     }
 
     fn covers(&self, other: &Self) -> bool {
@@ -301,7 +301,7 @@ mod tests {
         let unendorsed = Charter::from(Layout::for_edges(3));
         for own in [rotated(&unendorsed, "first", "ca"), unendorsed] {
             let mut added = own.clone();
-            added.issuers.set("login", Some(Issuer::default()));
+            added.set_issuer("login", Some(Issuer::default()));
             assert_ne!(added.guarded_parts(), own.guarded_parts());
             assert!(own.lacks_keys_of(&added) && added.unguarded_parts().issuers.is_empty());
             assert_eq!(heard(&own, &added), own);
@@ -310,7 +310,7 @@ mod tests {
             let endorsed = rotated(&added, "first", "ca");
             assert_eq!(heard(&own, &endorsed), endorsed);
             let mut removed = endorsed.clone();
-            removed.issuers.set("login", None);
+            removed.set_issuer("login", None);
             assert_eq!(heard(&endorsed, &removed), endorsed);
         }
     }

@@ -78,18 +78,19 @@ impl Issuers {
         Some(self.0.get(&Self::subject(iss, ""))?.issuer.roles.first()?)
     }
 
-    /// Trusts `iss` as `issuer` says, or with `None`, no longer.
-    pub fn set(&mut self, iss: &str, issuer: Option<Issuer>) {
+    /// Trusts `iss` as `issuer` says, or with `None`, no longer, under a revision of at least `least`.
+    pub(super) fn set(&mut self, least: u64, iss: &str, issuer: Option<Issuer>) {
         let roles = self.get(iss).map(|it| it.roles.clone()).unwrap_or_default();
         if roles.len() == 1 && issuer.as_ref().is_none_or(|it| it.roles.len() != 1) {
-            self.put(Self::subject(iss, ""), Some(Issuer { roles, ..Issuer::default() }));
+            self.put(least, Self::subject(iss, ""), Some(Issuer { roles, ..Issuer::default() }));
         }
-        self.put(iss.to_owned(), issuer);
+        self.put(least, iss.to_owned(), issuer);
     }
 
-    fn put(&mut self, name: String, issuer: Option<Issuer>) {
+    fn put(&mut self, least: u64, name: String, issuer: Option<Issuer>) {
         let entry = self.0.entry(name).or_default();
-        let (revision, is_removed) = (entry.revision.saturating_add(1), issuer.is_none());
+        let (revision, is_removed) =
+            (entry.revision.saturating_add(1).max(least), issuer.is_none());
         *entry = Entry { revision, is_removed, issuer: issuer.unwrap_or_default() };
     }
 }
@@ -115,8 +116,11 @@ mod tests {
 
     fn with(before: &Issuers, audience: Option<&str>) -> Issuers {
         let mut issuers = before.clone();
-        issuers
-            .set("login", audience.map(|it| Issuer { audience: it.into(), ..Issuer::default() }));
+        issuers.set(
+            0,
+            "login",
+            audience.map(|it| Issuer { audience: it.into(), ..Issuer::default() }),
+        );
         issuers
     }
 

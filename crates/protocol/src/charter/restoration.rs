@@ -4,13 +4,13 @@
 //! that it undid. Folders, witnesses and machines that were off still remember the undone ones.
 //!
 //! Invariant: a charter from before a restore changes no seat, ledger, SQL file or link after it.
-//! It only goes on refusing the subjects and the token keys that it refused.
+//! It only goes on refusing the subjects that it refused, and keeps its word on token keys and issuers.
 
 use std::cmp::Ordering;
 
 use driftwood_lattice::Lattice;
 
-use super::{Charter, Revocations};
+use super::{Charter, Issuer, Revocations};
 
 impl Lattice for Charter {
     fn merge(&mut self, other: &Self) -> bool {
@@ -37,6 +37,7 @@ impl Charter {
     fn lasting_trust(&self) -> Self {
         Self {
             keys: self.keys.lasting(),
+            issuers: self.issuers.clone(),
             revoked: Revocations::default().with_floor(self.revoked.floor_s()),
             endorsements: self.endorsements.lasting(),
             ..Self::default()
@@ -48,6 +49,12 @@ impl Charter {
     pub fn add_token_key(&mut self, key: &str) {
         let restored_s = u32::try_from(self.restoration / 1000).unwrap_or(u32::MAX);
         self.keys.add_token_key_from(restored_s.min(u32::MAX - u32::from(u16::MAX)), key);
+    }
+
+    /// Trusts `iss` as `issuer` says, or with `None`, no longer. That outranks every change from before
+    /// the last restore, in the same way.
+    pub fn set_issuer(&mut self, iss: &str, issuer: Option<Issuer>) {
+        self.issuers.set(self.restoration, iss, issuer);
     }
 }
 
@@ -109,6 +116,25 @@ mod tests {
         revoked.amend(&readmitted.lasting());
         assert!(revoked.joined(&readmitted).revoked.contains("thief"));
         laws::check(&[undone(), readmitted, restored(), revoked]).unwrap();
+    }
+
+    #[test]
+    fn an_issuers_removal_outlasts_a_restore_and_one_after_it_outranks_all_before() {
+        let with = |mut charter: Charter, changes: &[bool]| {
+            changes.iter().for_each(|it| charter.set_issuer("login", it.then(Issuer::default)));
+            endorsed(charter)
+        };
+        let is_trusted = |own: &Charter, other: &Charter| {
+            let heard = own.vet(&own.joined(other), |it| it.proof == it.subject);
+            own.joined(&heard).issuers.get("login").is_some()
+        };
+        let added = with(backed_up(), &[true]);
+        let restored = Charter { restoration: 1_000_000, ..added.clone() };
+        let (removed, again) = (with(added.clone(), &[false]), with(added, &[false, true]));
+        let removed_later = with(restored.clone(), &[false]);
+        assert!(!is_trusted(&restored, &removed) && is_trusted(&restored, &again));
+        assert!(!is_trusted(&removed_later, &again));
+        laws::check(&[restored, removed, again, removed_later]).unwrap();
     }
 
     #[test]

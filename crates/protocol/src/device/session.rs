@@ -633,6 +633,11 @@ impl Device {
             // Any relation may read otherwise under it, even one that has been replaced already.
             self.begin_reset(disk);
         }
+        // The operator may yet apply the lost file again.
+        if self.losses.is_resetting() && self.subscriptions.followed().digest() != self.app.digest()
+        {
+            self.tokens.doubt(disk);
+        }
         let checked = self.tallies_read();
         self.subscriptions.follow(disk, file, version);
         // An edge judges claims only of the tallies that the role reads, so a check has passed over these.

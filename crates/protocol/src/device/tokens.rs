@@ -22,6 +22,7 @@ pub(super) struct SavedToken {
     claims_digest: u64,
     pub text: String,
     /// The true token is not known, since an earlier release saved the writes, or the disk was damaged.
+    /// Or the cluster may have lost the SQL file that allowed them.
     /// This one may get them taken, but never refused for good.
     pub is_assumed: bool,
 }
@@ -57,6 +58,12 @@ impl SavedTokens {
         if self.0.last().is_none_or(|last| last.is_assumed || !last.is_like(identity)) {
             self.push(disk, identity, saved, false);
         }
+    }
+
+    /// Has none of the writes so far refused for good.
+    pub fn doubt(&mut self, disk: &mut dyn Storage) {
+        self.0.iter_mut().for_each(|token| token.is_assumed = true);
+        self.save(disk);
     }
 
     /// The token of the update that follows the first `saved`.

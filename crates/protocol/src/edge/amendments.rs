@@ -340,13 +340,22 @@ impl Edge {
         }
     }
 
-    /// Amends the charter for an administrator.
+    /// Amends the charter for an administrator, who takes an answer for proof that it is stored.
     pub(super) fn take_amendment(
         &mut self,
         other: &Charter,
         now: Millis,
         disk: &mut dyn Storage,
     ) -> Result<Response, Refusal> {
+        if !self.charter().versions.admits(&other.versions) {
+            // An edge that has yet to catch up may be the one with the wrong file.
+            return Err(match self.identity.catching_up {
+                true => Refusal::CatchingUp,
+                false => Refusal::Invalid(
+                    "the charter's SQL files cannot stand beside this cluster's; nothing was changed".into(),
+                ),
+            });
+        }
         self.amend(other, now, disk);
         let testimony = (!self.is_replaced()).then(|| self.testify().into());
         testimony.map(Response::Amended).ok_or(Refusal::Departed)

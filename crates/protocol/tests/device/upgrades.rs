@@ -115,6 +115,17 @@ fn files_that_were_applied_apart_lose_nothing_and_one_with_both_shows_it_all() {
 }
 
 #[test]
+fn an_amendment_with_a_file_that_was_never_applied_is_refused_and_not_answered_as_stored() {
+    let mut cluster = Cluster::new(3);
+    let versions = cluster.versions(0).joined(&Versions::founded(only_above(15)));
+    let mut charter = Charter { versions, ..Charter::default() };
+    charter.revoked.revoke("thief", 100);
+    let answer = cluster.try_ask(0, Request::Amend(charter.into()));
+    assert!(matches!(answer, Err(Refusal::Invalid(_))));
+    assert!(!cluster.edge(0).charter().revoked.contains("thief"));
+}
+
+#[test]
 fn one_name_that_was_given_two_meanings_keeps_the_data_of_both() {
     let mut cluster = Cluster::with_campaigns();
     cluster.cut_off.insert(2);

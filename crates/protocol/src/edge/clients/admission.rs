@@ -96,7 +96,8 @@ impl<'a> Rights<'a> {
     /// Whether no edge will take the writes that this one has declined of `admitted`.
     ///
     /// The token under which they were saved must have been judged, and by the latest SQL file. Every
-    /// edge must have that file too, or another might have taken them and lost its reply.
+    /// edge must have that file too, or another might have taken them and lost its reply. A `followed`
+    /// file that this edge lacks may have been undone by a restore, whatever its number.
     pub fn is_final(&self, admitted: &Admitted, followed: VersionId, state: &State) -> bool {
         let Some(SavedUnder { token, file: Some(file), .. }) = self.saved_under else {
             return false;
@@ -106,6 +107,8 @@ impl<'a> Rights<'a> {
         };
         (token.is_empty() || self.earlier().is_some())
             && state.amendments.charter.versions.has(*file)
+            && (followed == VersionId::default()
+                || state.amendments.charter.versions.has(followed.digest))
             && followed <= state.amendments.safe_version.id()
             && state.edits.unsettled.are_files_agreed()
             && !admitted.declined.iter().any(is_held)

@@ -1,4 +1,8 @@
 //! An edge's side of the export: it hands out the start of its logs, and drops what has been committed.
+//!
+//! A restore undoes later take-overs, so it leaves two destinations that each believe that they are the one.
+//! Invariant: once an edge has dropped something since a restore, only a take-over since then displaces
+//! the destination that has it. Such a take-over has a generation above the restore's number.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,10 +22,23 @@ pub(super) fn destination(disk: &mut dyn Storage) -> Option<Destination> {
 
 /// Takes `asker` for that destination, unless another has as good a claim. Returns the one that stands.
 pub(super) fn claim(asker: Destination, disk: &mut dyn Storage) -> Destination {
-    destination(disk).filter(|&known| !asker.supersedes(known)).unwrap_or_else(|| {
+    let is_undone = asker.generation <= restoration_at_last_drop(disk);
+    let stands =
+        |&known: &Destination| !asker.supersedes(known) || is_undone && asker.id != known.id;
+    destination(disk).filter(stands).unwrap_or_else(|| {
         store(asker, disk);
         asker
     })
+}
+
+/// It has no record until something is dropped in a restored cluster.
+fn last_drop_key() -> Vec<u8> {
+    Space::Edge.key(&[b"restoration at last drop"])
+}
+
+fn restoration_at_last_drop(disk: &mut dyn Storage) -> u64 {
+    let Some(record) = disk.get(&last_drop_key()) else { return 0 };
+    require(stored::decode(&record).ok(), "destination of the export", disk).unwrap_or(0)
 }
 
 fn store(destination: Destination, disk: &mut dyn Storage) {
@@ -103,6 +120,11 @@ impl Edge {
             backlog: self.state.ledgers.backlog(),
             charter_digest: self.state.amendments.digest,
         };
+        if request.destination.generation == 0 {
+            // A take-over counts on from this.
+            page.destination.generation =
+                page.destination.generation.max(self.charter().restoration);
+        }
         if page.destination.id != request.destination.id || request.destination.generation == 0 {
             return page;
         }
@@ -149,9 +171,13 @@ impl Edge {
         if is_passed || destination.generation < known.generation {
             return known;
         }
+        let restoration = self.charter().restoration;
         for (&ledger, &offset) in &receipt.offsets {
             if Log::open(ledger, disk).trim(offset, disk) {
                 self.spool_waits.trimmed.insert(ledger);
+                if restoration_at_last_drop(disk) != restoration {
+                    disk.put(&last_drop_key(), &stored::encode(&restoration));
+                }
             }
         }
         if *destination != known {

@@ -145,8 +145,13 @@ impl Ledgers {
             let sending = &mut book.sending;
             sending.owed_bytes = sending.owed_bytes.saturating_sub(round_bytes);
             let contacts = neighbours.siblings.iter().filter_map(|sibling| sibling.contact);
-            let outsiders = Vec::from_iter(contacts.filter(|edge| !book.mates.contains(edge)));
-            // The keepers spread their summaries over the contacts, which they ask when they catch up.
+            let mut outsiders = Vec::from_iter(contacts.filter(|edge| !book.mates.contains(edge)));
+            // Where ledgers overlap, a keeper may have no sibling, or only mates for contacts.
+            if outsiders.is_empty() {
+                let members = neighbours.members.iter().filter(|edge| !book.mates.contains(edge));
+                outsiders.extend(members.filter(|&&edge| io.links.is_alive(edge, io.now)));
+            }
+            // The keepers spread their summaries over edges which they ask when they catch up.
             let Some(&holder) = outsiders.get(usize::from(self.me.0) % outsiders.len().max(1))
             else {
                 continue;
