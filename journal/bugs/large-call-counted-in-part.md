@@ -6,10 +6,12 @@
 
 **Cause.** A call of over 32 KB, or beyond the role's limits for a batch, was silently stored as separate writes. The size was that of the stored updates, about three times what is sent.
 
-**Fix.** A call is one write if it fits in a batch, and in 96 KB as it is sent. Any other is refused, and saves nothing. `write_in_parts` is for operations that need not count together; the command and the lab use it.
+**Fix.** A call is one write if it fits in a batch, and in 76 KB as it is sent. Any other goes in pieces, as the released documents say. The number is the least that holds the call above.
 
-**Tests.** The case `large-call-of-a-phone-counts-in-part`; `a_call_is_sent_in_one_batch_or_else_refused`.
+**A wrong first fix** took 96 KB, and refused larger calls. That broke released games. An independent check also found that a call of 90 KB never passed a link that dropped every 80 KB, and held up all later writes and every download. A sync now fetches its views when such a write is cut again.
 
-**Cost.** A game that makes larger calls must split them. A link must last for the largest write, so up to 96 KB in place of 32.
+**Tests.** The cases `large-call-of-a-phone-counts-in-part`, `large-write-never-passes-a-link-that-drops` and `large-write-holds-up-the-views`; `a_call_is_sent_in_one_batch_if_it_fits`, `a_call_that_fits_in_no_batch_is_sent_in_small_ones`.
+
+**What is left.** A larger call can count in part, and a link must last for the largest whole write, so for 76 KB in place of 32. No number cures both. Each has a `known_issue_` test.
 
 **Not taken.** *Whole calls up to a batch's 1 MB:* behind a proxy that takes the documented 128 KB, one would hold up all later writes. *Edges that keep pieces until the last comes:* a device may send each piece to another edge, so that needs a new protocol.

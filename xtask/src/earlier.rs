@@ -13,6 +13,7 @@ pub const COMMITS: [&str; 2] = ["2c0f1acd", "b61d631c"];
 pub const CASES: &[&str] = &[
     "backup-after-an-upgrade-is-called-damaged",
     "late-machine-of-the-last-release-evicts-a-live-edge",
+    "old-folder-cannot-drop-a-set-on-a-full-disk",
     "old-folders-download-still-takes-the-room-of-writes",
     "old-game-is-current-with-other-rows-on-a-closed-day",
     "old-stand-in-keeps-every-batch-of-a-pact",

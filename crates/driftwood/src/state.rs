@@ -119,8 +119,14 @@ impl State {
     /// Forgets a subscription, and loads the rest again.
     pub(crate) fn unsubscribe(&mut self, relation: RelationId) -> Result<(), Error> {
         if self.core()?.subscribed().any(|held| held == relation) {
-            let core = self.take_core()?;
-            self.commit(Commit::Now(Term::Lasting), |disk| core.unsubscribe(disk, relation))?;
+            let (core, commit) = (self.take_core()?, Commit::Now(Term::Lasting));
+            match self.commit(commit, |disk| core.unsubscribe(disk, relation)) {
+                Err(Error::Store(StoreError::Full)) => {
+                    let core = self.take_core()?;
+                    self.commit(commit, |disk| core.unsubscribe_on_a_full_disk(disk, relation))?;
+                }
+                outcome => outcome?,
+            }
         }
         self.core().map(drop)
     }

@@ -1,8 +1,5 @@
 //! Writing. Cost: one small commit and one fsync for each call, however many writes it holds.
 
-use driftwood_flow::RelationId;
-use driftwood_protocol::Storage;
-use driftwood_protocol::device::{Device as Core, DeviceError};
 use driftwood_store::Term;
 
 use crate::state::Commit;
@@ -80,7 +77,7 @@ impl Device {
 
     /// Saves all of `writes` in one commit, or none of them. They also count together, or not at all.
     ///
-    /// So they are refused if they pass the role's limits for one batch, or take over 96 KB to send.
+    /// But if they pass the role's limits for one batch, or take over 76 KB to send, each counts by itself.
     ///
     /// ```no_run
     /// # use driftwood::{Device, Error, Write};
@@ -91,29 +88,12 @@ impl Device {
     /// # }
     /// ```
     pub fn write(&self, writes: &[Write]) -> Result<WriteId, Error> {
-        self.save(writes, |core, disk, writes| core.write(disk, writes.iter().cloned()))
-    }
-
-    /// As [`Self::write`], for any number of writes that need not count together. If they are too many for
-    /// one, each is delivered, or declined, by itself.
-    pub fn write_in_parts(&self, writes: &[Write]) -> Result<WriteId, Error> {
-        self.save(writes, |core, disk, writes| core.write_in_parts(disk, writes.iter().cloned()))
-    }
-
-    fn save(
-        &self,
-        writes: &[Write],
-        call: impl Fn(
-            &mut Core,
-            &mut dyn Storage,
-            &[(RelationId, Key, TallyOp)],
-        ) -> Result<WriteId, DeviceError>,
-    ) -> Result<WriteId, Error> {
         let resolve =
             |write: &Write| Ok((self.relation(write.tally)?, write.key.clone(), write.op));
         let writes = writes.iter().map(resolve).collect::<Result<Vec<_>, Error>>()?;
         let commit = Commit::Now(Term::Provisional);
-        let try_to_save = || self.transact_with(commit, |core, disk| call(core, disk, &writes));
+        let try_to_save =
+            || self.transact_with(commit, |core, disk| core.write(disk, writes.iter().cloned()));
         // A failed commit has the log folded in, which may be all the room that it needed.
         let save = || match try_to_save() {
             Err(Error::Store(StoreError::Full)) => try_to_save(),

@@ -54,7 +54,7 @@ impl From<Error> for DriftwoodError {
                 | DeviceError::MayNotWrite(_)
                 | DeviceError::AgainstPolicy(_),
             ) => Self::Forbidden,
-            Error::Device(DeviceError::OverLimit(_) | DeviceError::TooLarge) => Self::OverLimit,
+            Error::Device(DeviceError::OverLimit(_)) => Self::OverLimit,
             Error::Store(StoreError::Full) => Self::DiskFull,
             Error::Store(StoreError::Locked(_)) => Self::Locked,
             Error::Store(StoreError::Newer { .. }) => Self::NewerFolder,

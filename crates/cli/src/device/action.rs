@@ -137,7 +137,7 @@ impl Target {
             self.keys.iter().map(|key| Some(&**key)).chain(self.keys.is_empty().then_some(None));
         let write = |key| Ok(Write::new(&self.tally, parse_key(relation, key)?, op));
         let writes = keys.map(write).collect::<Result<Vec<_>>>()?;
-        let (before, saved) = (device.status()?.saved, device.write_in_parts(&writes)?.0);
+        let (before, saved) = (device.status()?.saved, device.write(&writes)?.0);
         if relation.is_local() {
             let text = format!("Saved {} on this device alone.", writes.len());
             return Ok(Answer::of_change(text, json!({ "written": writes.len(), "saved": saved })));

@@ -131,6 +131,8 @@ pub(super) struct Run<'a> {
     remnant_bytes: usize,
     /// Some edge has answered a request for the views.
     has_asked_for_views: bool,
+    /// The link has dropped again within one write, of which no smaller batch can be made.
+    is_large_write_cut: bool,
     /// The edges that have left writes waiting.
     decliners: Vec<String>,
     interrupted: Option<Interrupted>,
@@ -248,6 +250,7 @@ impl<'a> Run<'a> {
             reached: Reached::Nothing,
             remnant_bytes: 0,
             has_asked_for_views: false,
+            is_large_write_cut: false,
             decliners: Vec::new(),
             interrupted: None,
             sessions_given_up: 0,
@@ -422,7 +425,9 @@ impl<'a> Run<'a> {
             self.is_disk_full = true;
             let mut session = device.state().core()?.begin_sync().without_downloads();
             outcome = self.converse(&connection, &mut session, Commit::WhenThereIsRoom);
-        } else if connection.turned_uploads_down() {
+        } else if connection.turned_uploads_down()
+            || outcome.is_err() && self.is_large_write_cut && !self.has_asked_for_views
+        {
             self.only_download(&connection);
         }
         lock(&network.edges).note_delay(edge, connection.turned_uploads_down());
@@ -539,7 +544,10 @@ impl<'a> Run<'a> {
             connection.send(&exchange.token, &exchange.request, &mut remnant).inspect_err(|_| {
                 let is_large = self.meter.bytes_up() - bytes_up > LARGE_REQUEST_BYTES;
                 let is_cut = is_large && !connection.turned_uploads_down();
-                device.network().is_dropping.fetch_or(is_cut, Relaxed);
+                let was_dropping = device.network().is_dropping.fetch_or(is_cut, Relaxed);
+                let mut sizes = exchange.request.uploads.iter().map(|it| it.updates.len() as u64);
+                self.is_large_write_cut |=
+                    is_cut && was_dropping && sizes.any(|it| it > LARGE_REQUEST_BYTES);
             });
         if connection.was_too_large() && !device.network().is_dropping.swap(true, Relaxed) {
             connection.forget_refusal();

@@ -106,5 +106,5 @@ impl Cluster {
 
 /// Records `times` separate plays of song 1, in one commit.
 pub fn play(device: &Device, times: usize) -> WriteId {
-    device.write_in_parts(&vec![Write::add("plays", 1, 1); times]).unwrap()
+    device.write(&vec![Write::add("plays", 1, 1); times]).unwrap()
 }

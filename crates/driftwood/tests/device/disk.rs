@@ -54,12 +54,12 @@ fn a_full_disk_fails_the_write_and_nothing_else() {
     play(&phone, 10);
     phone.set_disk_bytes_max(Some(100_000)).unwrap();
     let too_many = vec![Write::add("plays", 1, 1); 100_000];
-    assert!(matches!(phone.write_in_parts(&too_many), Err(Error::Store(StoreError::Full))));
+    assert!(matches!(phone.write(&too_many), Err(Error::Store(StoreError::Full))));
     assert_eq!(phone.value("plays", 1).unwrap(), Value::Int(10));
 
     play(&phone, 1);
     phone.set_disk_bytes_max(None).unwrap();
-    phone.write_in_parts(&too_many).unwrap();
+    phone.write(&too_many).unwrap();
     assert!(phone.sync().unwrap().safe);
     assert_eq!(phone.status().unwrap().writers, 1);
     cluster.assert_count(100_011);
@@ -93,9 +93,7 @@ fn damage_anywhere_in_a_download_costs_no_write_and_no_subscription() {
     let cluster = Cluster::running(1);
     let (writer, phone) = (cluster.phone("b"), cluster.phone("a"));
     writer
-        .write_in_parts(&Vec::from_iter(
-            (2..30_000).map(|song| Write::add("plays", song, song % 9)),
-        ))
+        .write(&Vec::from_iter((2..30_000).map(|song| Write::add("plays", song, song % 9))))
         .unwrap();
     writer.sync().unwrap();
     phone.sync().unwrap();

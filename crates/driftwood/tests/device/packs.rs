@@ -412,7 +412,7 @@ fn a_large_upload_ends_on_a_link_that_drops() {
     });
     let mut rng = StdRng::seed_from_u64(0);
     let play = |_| Write::add("plays", rng.random::<i64>(), 1);
-    phone.write_in_parts(&Vec::from_iter((0..20_000).map(play))).unwrap();
+    phone.write(&Vec::from_iter((0..20_000).map(play))).unwrap();
     assert!(phone.sync().unwrap().safe);
 }
 

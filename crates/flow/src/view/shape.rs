@@ -1,7 +1,16 @@
 //! What a state of one view may hold, so that one can be checked before it is built.
 
-use super::cut::{CarrierLookup, Cut};
-use crate::{App, Claims, Expr, Key, Plan, RelationId, Type, Value, plan::Keys};
+use std::collections::BTreeMap;
+
+use driftwood_lattice::Level;
+
+use super::{
+    bounds::send,
+    cut::{CarrierLookup, Cut},
+};
+use crate::{
+    App, Claims, Expr, Key, Plan, RelationId, Type, Value, ViewState, operators::Limit, plan::Keys,
+};
 
 /// The carriers and tallies of one view.
 pub struct ViewShape<'a> {
@@ -56,6 +65,37 @@ impl<'a> ViewShape<'a> {
         row: &[Value],
     ) -> impl Iterator<Item = (RelationId, Key)> {
         CarrierLookup::keys(&self.cut.lookups, carrier, row)
+    }
+
+    /// The least bounds with which `state` reads as it does with `levels`. A gate needs only the limits reached.
+    pub fn bounds_for(
+        &self,
+        claims: &Claims,
+        state: &ViewState,
+        levels: &BTreeMap<(RelationId, Key), Level>,
+    ) -> BTreeMap<(RelationId, Key), Level> {
+        let (mut readers, mut bounds) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        for (carrier, derivations) in state.carriers().enumerate() {
+            for lookup in self.cut.lookups.iter().filter(|it| it.carrier == carrier) {
+                for row in derivations.iter().map(|it| &it.row) {
+                    let place = (lookup.tally, lookup.key_of(row));
+                    readers.entry(place).or_default().push((&lookup.limits, row));
+                }
+            }
+        }
+        for (&(tally, ref key), &level) in levels {
+            let keys = key.on_any_day().into_iter().chain([key.clone()]);
+            for (limits, row) in keys.filter_map(|key| readers.get(&(tally, key))).flatten() {
+                let thresholds = limits.iter().flatten().filter_map(|it| it.threshold(row));
+                let reached = thresholds.filter(|&it| it <= Limit::count(level)).max();
+                let coarse = Level { up: reached.unwrap_or(0), down: 0 };
+                send(&mut bounds, tally, key, if limits.is_some() { coarse } else { level });
+            }
+            if self.scans(claims, tally, key) {
+                send(&mut bounds, tally, key, level);
+            }
+        }
+        bounds
     }
 
     /// Whether a holder with these `claims` is sent this key of `tally`, whichever rows it has.

@@ -35,7 +35,7 @@ pub fn play(cluster: &Cluster, scratch: &Scratch) -> Result<Costs> {
     for number in 0..LAUNCHES {
         let shown = number * IMPRESSIONS_PER_LAUNCH..(number + 1) * IMPRESSIONS_PER_LAUNCH;
         let add = |count| Write::add("impressions", (count * count % CAMPAIGNS) as i64, 1);
-        launch()?.write_in_parts(&Vec::from_iter(shown.map(add)))?;
+        launch()?.write(&Vec::from_iter(shown.map(add)))?;
     }
     let device = launch()?;
     let back = device.sync()?;

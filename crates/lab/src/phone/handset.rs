@@ -80,7 +80,7 @@ fn obey(order: Order, home: &Path, device: &mut Option<Device>) -> anyhow::Resul
         Order::Open(profile) => *device = Some(open(home, profile)?),
         Order::Record(batch) => {
             let add = |id| Write::add("impressions", i64::from(id), 1);
-            opened?.write_in_parts(&Vec::from_iter(batch.into_iter().map(add)))?;
+            opened?.write(&Vec::from_iter(batch.into_iter().map(add)))?;
         }
         Order::RecordEach(batch) => return record_each(opened?, home, &batch),
         Order::Sync => {

@@ -134,8 +134,12 @@ impl Device {
         }
         // The reply may have waited for days, while the device slept. But it is no older than its request.
         let earliest_s = sent_at_s.min(self.clock.unix_s);
-        if let Some(unix_s) = earliest_s.filter(|_| reply.is_date_confirmed) {
-            let days = unix_s.div_euclid(DAY_S) - told.days();
+        if let Some(unix_s) = earliest_s {
+            let mut days = unix_s.div_euclid(DAY_S) - told.days();
+            if !reply.is_date_confirmed {
+                // The date is still a lower bound, so it can shorten a lead, or end it.
+                days = days.min(self.clock.lead.map_or(0, |lead| lead.days));
+            }
             let lead = Some(Lead { days, latest_s: whole_hour(unix_s) });
             self.clock.set_lead(disk, lead.filter(|lead| lead.days >= LEAD_DAYS_MIN));
         }

@@ -50,11 +50,6 @@ pub enum DeviceError {
     /// One write is by itself beyond the SQL file's limits.
     #[error("this is more than the SQL file lets one write add to `{0}`; add it in smaller parts")]
     OverLimit(String),
-    /// One write has more operations than a request can be relied on to carry.
-    #[error(
-        "this is over 96 KB or 50,000 operations, too much for one write; split it into several calls"
-    )]
-    TooLarge,
     /// The cluster's SQL file shares no variable with the device's.
     #[error("the cluster runs another application; check the edges' addresses, and the SQL file")]
     OtherApp,

@@ -107,29 +107,11 @@ impl Device {
     }
 
     /// Makes all of `writes`, or none. Later ones see earlier ones. Those to local tallies get no id.
-    /// They also count together, so they are refused if no batch could have them all.
+    /// They also count together, unless no batch could have them all.
     pub fn write(
         &mut self,
         disk: &mut dyn Storage,
         writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
-    ) -> Result<WriteId, DeviceError> {
-        self.save(disk, writes, false)
-    }
-
-    /// The same, but if they are too many to count together, each counts by itself.
-    pub fn write_in_parts(
-        &mut self,
-        disk: &mut dyn Storage,
-        writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
-    ) -> Result<WriteId, DeviceError> {
-        self.save(disk, writes, true)
-    }
-
-    fn save(
-        &mut self,
-        disk: &mut dyn Storage,
-        writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
-        may_split: bool,
     ) -> Result<WriteId, DeviceError> {
         let (mut levels, mut grants) = (BTreeMap::new(), BTreeMap::new());
         let mut updates = Vec::new();
@@ -175,19 +157,13 @@ impl Device {
         }
         let is_change = !levels.is_empty();
         if !updates.is_empty() {
-            let exceeded = grants.iter().find(|&(&tally, grants)| {
-                !grants
+            let is_within_limits = grants.iter().all(|(&tally, grants)| {
+                grants
                     .iter()
                     .any(|it| allowance::fit_together(&self.app, tally, &updates, it.limits))
             });
-            let obstacle = match exceeded {
-                Some((&tally, _)) => Some(DeviceError::OverLimit(self.app[tally].name.clone())),
-                None => (!Writes::can_be_one(&updates)).then_some(DeviceError::TooLarge),
-            };
-            let writes = match obstacle {
-                Some(error) if !may_split => return Err(error),
-                _ => Writes::of_call(updates, obstacle.is_none()),
-            };
+            let is_one = is_within_limits && Writes::can_be_one(&updates);
+            let writes = Writes::of_call(updates, is_one);
             let saved = self.record.outbox.saved;
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
             self.tokens.note_write(disk, &self.identity, saved);
@@ -237,8 +213,26 @@ impl Device {
     }
 
     /// Forgets all that was downloaded of `relation`. Commit, and open the device again.
-    pub fn unsubscribe(mut self, disk: &mut dyn Storage, relation: RelationId) {
-        self.subscriptions.unsubscribe(disk, relation);
+    pub fn unsubscribe(self, disk: &mut dyn Storage, relation: RelationId) {
+        self.forget(disk, relation, |_| true);
+    }
+
+    /// The same, where that did not fit. It copies no lengths of sets that the role may only read.
+    pub fn unsubscribe_on_a_full_disk(self, disk: &mut dyn Storage, relation: RelationId) {
+        let apps = [&self.app, self.subscriptions.followed()].map(Arc::clone);
+        let role = self.identity.role.clone();
+        self.forget(disk, relation, |set| {
+            apps.iter().any(|app| app.may_write(&role, set).is_some())
+        });
+    }
+
+    fn forget(
+        mut self,
+        disk: &mut dyn Storage,
+        relation: RelationId,
+        needs_lengths: impl Fn(RelationId) -> bool,
+    ) {
+        self.subscriptions.unsubscribe(disk, relation, needs_lengths);
         note_subscription(disk, relation, false);
         self.record.save(disk);
     }

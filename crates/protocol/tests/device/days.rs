@@ -200,6 +200,19 @@ fn one_slow_clock_that_is_cut_off_corrects_no_phone() {
 }
 
 #[test]
+fn a_correction_ends_at_an_edge_that_hears_no_majority() {
+    let (mut cluster, mut phone) = (cluster(3), phone());
+    day_at(&mut phone, 3, 0);
+    phone.sync(&mut cluster, 0);
+    set_clocks(&mut cluster, 0..3, 4);
+    cluster.cut_off.insert(0);
+    cluster.run(25_000);
+    assert_eq!(day_at(&mut phone, 4, 0), 1);
+    phone.sync(&mut cluster, 0);
+    assert_eq!(day_at(&mut phone, 6, 0), 6);
+}
+
+#[test]
 fn a_correction_ends_for_good_when_the_clock_is_put_right() {
     for put_right_on in [0, 4] {
         let (mut cluster, mut phone) = (cluster(3), phone());

@@ -74,7 +74,7 @@ fn a_huge_batch_goes_in_pieces_and_resumes_after_a_restart() {
 fn long_keys_are_cut_into_batches_by_their_bytes() {
     let (mut cluster, mut phone) = (Cluster::new(1), Phone::with_role("a", "importer"));
     let vote = |n| (id("votes"), format!("{n:0500}").as_str().into(), TallyOp::Add(-1));
-    phone.device.write_in_parts(&mut phone.disk, (0..10_000).map(vote)).unwrap();
+    phone.device.write(&mut phone.disk, (0..10_000).map(vote)).unwrap();
     assert!(phone.sync(&mut cluster, 0).safe);
     assert!(phone.requests >= 5);
 }

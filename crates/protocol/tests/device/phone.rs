@@ -106,7 +106,7 @@ impl Phone {
     /// Records `times` separate impressions.
     pub fn show(&mut self, campaign: i64, times: usize) -> WriteId {
         let impression = (id("impressions"), campaign.into(), TallyOp::Add(1));
-        self.device.write_in_parts(&mut self.disk, std::iter::repeat_n(impression, times)).unwrap()
+        self.device.write(&mut self.disk, std::iter::repeat_n(impression, times)).unwrap()
     }
 
     /// The first column of each row.

@@ -76,6 +76,58 @@ fn a_phone_writes_on_from_a_set_that_it_no_longer_holds() {
 }
 
 #[test]
+#[should_panic(expected = "the remove did nothing")]
+fn known_issue_an_old_download_dropped_on_a_full_disk_leaves_no_lengths_for_a_later_grant() {
+    let (mut cluster, mut phone) = start(1);
+    write_at(&mut cluster, 0, 1, TallyOp::Insert);
+    assert_eq!(muted(&mut cluster), [1]);
+    phone.device.subscribe(&mut phone.disk, id("muted")).unwrap();
+    assert!(phone.sync(&mut cluster, 0).current);
+    phone.disk.0.retain(|key, _| !is_of_lengths(key));
+
+    let (mut reader, start) = (phone.identity.clone(), Start { vouched: true, entropy: 0 });
+    reader.role = "reader".into();
+    let device = Device::open(APP.clone(), &reader, start, &mut phone.disk).unwrap();
+    device.unsubscribe_on_a_full_disk(&mut phone.disk, id("muted"));
+    phone.update(APP.clone());
+    write(&mut phone, 1, TallyOp::Remove);
+    phone.drain(&mut cluster, 0);
+    assert!(muted(&mut cluster).is_empty(), "the remove did nothing");
+}
+
+fn is_of_lengths(key: &[u8]) -> bool {
+    key[1..].starts_with(b"lengths") || key[1..].starts_with(b"more lengths")
+}
+
+#[test]
+fn a_phone_writes_on_from_a_large_set_that_has_changed_often() {
+    const KEYS: i64 = 6000;
+    let (mut cluster, mut phone) = start(1);
+    let mut other = Phone::built_with(APP.clone(), "bob", "phone");
+    let all = |op| (0..KEYS).map(move |key| (id("muted"), key.into(), op));
+    phone.device.subscribe(&mut phone.disk, id("muted")).unwrap();
+    for op in [TallyOp::Insert, TallyOp::Remove].into_iter().cycle().take(6) {
+        other.device.write(&mut other.disk, all(op)).unwrap();
+        other.drain(&mut cluster, 0);
+        cluster.run(10_000);
+        assert!(phone.sync(&mut cluster, 0).current);
+    }
+    let lengths = phone.disk.0.iter().filter(|(key, _)| is_of_lengths(key));
+    assert!(lengths.map(|(_, record)| record.len()).sum::<usize>() < 21 * KEYS as usize);
+
+    let start = Start { vouched: true, entropy: 0 };
+    let device = Device::open(APP.clone(), &phone.identity, start, &mut phone.disk).unwrap();
+    device.unsubscribe(&mut phone.disk, id("muted"));
+    // Damage takes the record of the layers' sizes.
+    let sizes = phone.disk.0.keys().find(|key| key[1..].starts_with(b"more lengths")).cloned();
+    phone.disk.0.remove(&sizes.unwrap());
+    phone.update(APP.clone());
+    phone.device.write(&mut phone.disk, all(TallyOp::Insert)).unwrap();
+    phone.drain(&mut cluster, 0);
+    assert_eq!(muted(&mut cluster).len(), KEYS as usize);
+}
+
+#[test]
 fn a_phone_writes_on_from_a_view_that_its_game_has_dropped() {
     reverses_what_it_has_seen("low", |_, phone| {
         phone.update(App::from_sql(VARIABLES).unwrap().into());

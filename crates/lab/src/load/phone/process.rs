@@ -148,7 +148,7 @@ pub fn serve() -> anyhow::Result<()> {
             Order::Count => send(output, &device.status()?.saved)?,
             Order::Record(batch) => {
                 let add = |id| Write::add("impressions", i64::from(id), 1);
-                device.write_in_parts(&Vec::from_iter(batch.into_iter().map(add)))?;
+                device.write(&Vec::from_iter(batch.into_iter().map(add)))?;
                 send(output, &())?;
             }
             Order::SyncAt(url) => send(output, &sync_at(&device, &url)?)?,

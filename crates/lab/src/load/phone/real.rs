@@ -77,7 +77,7 @@ impl Real {
             }
             let device = home.open()?;
             let add = |&id: &CampaignId| Write::add("impressions", i64::from(id), 1);
-            device.write_in_parts(&Vec::from_iter(batch.iter().map(add)))?;
+            device.write(&Vec::from_iter(batch.iter().map(add)))?;
             if !errand.back_up {
                 return anyhow::Ok(device);
             }

@@ -101,7 +101,10 @@ impl Subscriptions {
             edge_lacks_file: false,
         };
         subscriptions.set_claims(disk, claims);
-        dropped.iter().for_each(|levels| subscriptions.take_over(disk, levels));
+        for levels in &dropped {
+            subscriptions.take_over(disk, levels);
+            subscriptions.keep_lengths(disk, levels);
+        }
         if let Some(record) = disk.get(&Space::Views.key(&[WHOLE_FILE])) {
             // The game may have been updated since, and understand more of it.
             let file: SqlFile = stored::decode(&record).or(Err(OpenError::Damaged("version")))?;
@@ -178,18 +181,28 @@ impl Subscriptions {
     }
 
     /// Removes `relation` from `disk`. A holder cannot forget, so open the rest again.
-    pub fn unsubscribe(mut self, disk: &mut dyn Storage, relation: RelationId) {
+    pub fn unsubscribe(
+        mut self,
+        disk: &mut dyn Storage,
+        relation: RelationId,
+        needs_lengths: impl Fn(RelationId) -> bool,
+    ) {
         if let Some(subscription) = self.each.remove(&relation) {
-            let levels = subscription.levels(disk, &self.holder);
+            let mut levels = subscription.levels(disk, &self.holder);
             subscription.erase(disk);
             self.take_over(disk, &levels);
+            levels.retain(|&(set, _), _| needs_lengths(set));
+            self.keep_lengths(disk, &levels);
         }
     }
 
-    /// Of the `levels` of a download that has been erased, stores what other relations show and what writes need.
+    /// Of the `levels` of a download that has been erased, stores what other relations show.
+    /// A relation that is as recent as that download stores none.
     fn take_over(&mut self, disk: &mut dyn Storage, levels: &Levels) {
-        self.keep_lengths(disk, levels);
-        self.each.values_mut().for_each(|it| it.keep_levels(disk, &mut self.holder, levels));
+        for subscription in self.each.values_mut() {
+            let bounds = subscription.bounds_for(&self.holder, levels);
+            subscription.keep_levels(disk, &mut self.holder, &bounds);
+        }
     }
 
     /// Most were kept as they came, but not by an earlier release, nor from a review.

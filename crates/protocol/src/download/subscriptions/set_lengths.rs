@@ -5,20 +5,22 @@
 //! damaged. They are never shown, and no check claims them.
 //!
 //! A key is stored as a number. If two collide, a write counts on from the longer history, and still has its effect.
-//! Cost: two to ten bytes a key, until its day closes. A write reads a 256th of its set's.
+//! Cost: two to ten bytes a key, and up to twice that if it changes, until its day closes. A write reads a 256th of its set's.
+
+mod shelf;
 
 use std::collections::BTreeMap;
 
-use driftwood_flow::{App, Holder, Key, RelationId, TallyKind, Value, ViewShape};
+use driftwood_flow::{App, Holder, Key, RelationId, TallyKind, ViewShape};
 use driftwood_lattice::{Lattice, Level};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::shelf::Shelf;
 use super::{slice::Levels, update::bound_key};
 use crate::{
     Storage,
     download::{DownloadError, Item, Piece},
-    storage::{Space, require},
+    storage::require,
     stored,
 };
 
@@ -31,15 +33,6 @@ enum Form {
     Dense,
 }
 
-/// The keys that share a record.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Bucket {
-    set: RelationId,
-    /// Present if the set is partitioned.
-    day: Option<Value>,
-    number: u8,
-}
-
 /// By the numbers of their keys.
 type Lengths = BTreeMap<u64, Level>;
 
@@ -49,24 +42,17 @@ pub(crate) fn keep<'a>(
     apps: [&App; 2],
     levels: impl IntoIterator<Item = (&'a (RelationId, Key), &'a Level)>,
 ) {
-    let (mut buckets, mut forms) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    let (mut shelves, mut forms) = (BTreeMap::<_, BTreeMap<u8, Lengths>>::new(), BTreeMap::new());
     for ((set, key), level) in levels {
         let Some(app) = apps.iter().find(|app| is_set(app, *set)) else { continue };
         let best = *forms.entry(*set).or_insert_with(|| Form::best_for(apps, *set));
-        let place = |form: Form| Some((form, form.place(app, *set, key)?));
-        if let Some((form, (bucket, number))) = place(best).or_else(|| place(Form::Hashed)) {
-            buckets.entry((form, bucket)).or_default().push((number, *level));
+        let place = |form: Form| form.place(app, *set, key);
+        if let Some((shelf, bucket, number)) = place(best).or_else(|| place(Form::Hashed)) {
+            let lengths = shelves.entry(shelf).or_default().entry(bucket).or_default();
+            lengths.entry(number).or_default().merge(level);
         }
     }
-    for ((form, bucket), levels) in buckets {
-        let (mut kept, mut has_risen) = (form.read(disk, &bucket), false);
-        for (number, level) in levels {
-            has_risen |= kept.entry(number).or_default().merge(&level);
-        }
-        if has_risen {
-            form.write(disk, &bucket, kept);
-        }
-    }
+    shelves.into_iter().for_each(|(shelf, buckets)| shelf.keep(disk, buckets));
 }
 
 /// Keeps those that `piece` brings. It is of `relation`, as the first of the `apps` defines it.
@@ -96,8 +82,8 @@ pub(super) fn keep_from_piece(
 pub(crate) fn get(disk: &mut dyn Storage, app: &App, tally: RelationId, key: &Key) -> Level {
     let forms = Form::ALL.into_iter().filter(|_| is_set(app, tally));
     let kept = forms.filter_map(|form| {
-        let (bucket, number) = form.place(app, tally, key)?;
-        form.read(disk, &bucket).remove(&number)
+        let (shelf, bucket, number) = form.place(app, tally, key)?;
+        Some(shelf.get(disk, bucket, number))
     });
     kept.fold(Level::default(), |longest, level| longest.joined(&level))
 }
@@ -105,14 +91,7 @@ pub(crate) fn get(disk: &mut dyn Storage, app: &App, tally: RelationId, key: &Ke
 /// Erases the lengths of the days that `holder` has closed.
 pub(super) fn erase_closed(disk: &mut dyn Storage, holder: &Holder) {
     for form in Form::ALL {
-        let (prefix, mut buckets) = (form.prefix(), Vec::new());
-        disk.scan(&prefix, &mut |name, _| buckets.push(stored::decode(&name[prefix.len()..]).ok()));
-        let buckets: Option<Vec<Bucket>> = require(buckets.into_iter().collect(), "set", disk);
-        for bucket in buckets.into_iter().flatten() {
-            if holder.has_closed(bucket.set, bucket.day.as_slice()) {
-                disk.delete(&form.key(&bucket));
-            }
-        }
+        shelf::erase_if(disk, form, |set, day| holder.has_closed(set, day.as_slice()));
     }
 }
 
@@ -130,8 +109,8 @@ impl Form {
         if apps.into_iter().any(slices_it) { Self::Hashed } else { Self::Dense }
     }
 
-    /// The bucket and the number of `key`, if this form can have it.
-    fn place(self, app: &App, set: RelationId, key: &Key) -> Option<(Bucket, u64)> {
+    /// The shelf, the bucket and the number of `key`, if this form can have it.
+    fn place(self, app: &App, set: RelationId, key: &Key) -> Option<(Shelf, u8, u64)> {
         let (number, spread) = match self {
             Self::Hashed => [xxh3_64(&stored::encode(key)); 2].into(),
             Self::Dense => {
@@ -142,11 +121,11 @@ impl Form {
             }
         };
         let day = key.first().filter(|_| app[set].is_partitioned()).cloned();
-        Some((Bucket { set, day, number: spread as u8 }, number))
+        Some((Shelf { form: self, set, day }, spread as u8, number))
     }
 
-    fn read(self, disk: &mut dyn Storage, bucket: &Bucket) -> Lengths {
-        let Some(record) = disk.get(&self.key(bucket)) else { return Lengths::new() };
+    fn read(self, disk: &mut dyn Storage, name: &[u8]) -> Lengths {
+        let Some(record) = disk.get(name) else { return Lengths::new() };
         let lengths = match self {
             Self::Hashed => stored::decode(&record).map(|hashes: Vec<_>| {
                 hashes.into_iter().map(|(hash, level)| (u64::from_le_bytes(hash), level)).collect()
@@ -162,7 +141,7 @@ impl Form {
         require(lengths.ok(), "set", disk).unwrap_or_default()
     }
 
-    fn write(self, disk: &mut dyn Storage, bucket: &Bucket, lengths: Lengths) {
+    fn write(self, disk: &mut dyn Storage, name: &[u8], lengths: Lengths) {
         let hash = |(number, level): (u64, Level)| (number.to_le_bytes(), level);
         let gap = |before: &mut u64, (number, level): (u64, Level)| {
             Some((number - std::mem::replace(before, number), level.up))
@@ -171,14 +150,6 @@ impl Form {
             Self::Hashed => stored::encode(&BTreeMap::from_iter(lengths.into_iter().map(hash))),
             Self::Dense => stored::encode(&Vec::from_iter(lengths.into_iter().scan(0, gap))),
         };
-        disk.put(&self.key(bucket), &record);
-    }
-
-    fn prefix(self) -> Vec<u8> {
-        Space::Device.key(&[if self == Self::Hashed { b"lengths" } else { b"dense lengths" }])
-    }
-
-    fn key(self, bucket: &Bucket) -> Vec<u8> {
-        [&self.prefix()[..], &stored::encode(bucket)].concat()
+        disk.put(name, &record);
     }
 }

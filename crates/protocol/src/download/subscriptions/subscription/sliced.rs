@@ -68,6 +68,13 @@ impl Subscription {
         self.store_levels(disk, holder, levels);
     }
 
+    /// As much of `levels` as decides what it shows.
+    pub fn bounds_for(&self, holder: &Holder, levels: &Levels) -> Levels {
+        let relation = self.archive.relation();
+        let shape = ViewShape::of(&self.held, relation).expect("it is held");
+        shape.bounds_for(&self.slice.claims, holder.state(relation), levels)
+    }
+
     /// The keys of tallies that the rows which show depend on.
     pub fn keys_read(&self, holder: &Holder) -> KeysRead<'_> {
         KeysRead::new(&self.held, self.archive.relation(), holder, &self.slice.claims)
