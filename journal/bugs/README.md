@@ -27,12 +27,17 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A closed day put every key in a set](closed-day-in-every-set.md)
 - [Edges that were short of CPU made each other slower, and never recovered from a split](collapse-after-a-split.md)
 - [A comma in a key wrote another row](comma-in-a-key.md)
+- [Commands passed on a SQL file that was never applied](commands-passed-on-an-unapplied-file.md)
 - [Commands that never ended, or ended without doing their work](commands-that-never-ended.md)
 - [`replace` did not say whom it waited for, and `cluster up` gave up on an edge that was catching up](commands-that-waited-in-silence.md)
 - [A file that passed the check of its joins could still use up an edge's memory](computed-text.md)
 - [Connections trusted servers that `psql` refuses, and showed a password](connections-were-laxer-than-psql.md)
 - [Connectors ended, or looped, at ordinary faults](connectors-ended-at-ordinary-faults.md)
+- [Connectors trusted a commit whose wait was cancelled](connectors-trusted-a-cancelled-wait.md)
+- [Connectors waited, or started again, for ever](connectors-waited-for-ever.md)
 - [The console showed wrong figures and verdicts, and kept a token](console-showed-wrong-figures.md)
+- [A phone's copies of counts and lengths did not fit on a full disk](copies-did-not-fit-on-a-full-disk.md)
+- [A clock's correction outlived a sync](correction-outlived-a-sync.md)
 - [A phone's list went back when its counts were stored with another view](counts-left-with-the-view-that-brought-them.md)
 - [A phone that crossed a partition listed the wrong ads, and was told that it was current](crossing-a-partition.md)
 - [In C#, dispose leaves the folder locked](csharp-dispose-leaves-the-folder-locked.md)
@@ -76,7 +81,10 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Two of a new cluster's three edges could not retire the third](first-edge-has-no-vote.md)
 - [Open: a keeper that is catching up is sent a page of batches that it has](first-page-sent-again.md)
 - [A follower stopped every commit of the primary](follower-became-the-synchronous-standby.md)
+- [The follower copied other rows than PostgreSQL had](follower-copied-other-rows-than-postgresql-had.md)
+- [The follower forgot its last writes, and compared at a cut-off edge](follower-forgot-its-last-writes.md)
 - [A follower missed commits at its start](follower-missed-commits-at-its-start.md)
+- [The follower split a transaction within its limits](follower-split-a-small-transaction.md)
 - [A follower kept an old key, and an old composite value](follower-trusted-the-root-table.md)
 - [A phone panicked after a day had closed](forgotten-view-panics-after-a-day-closes.md)
 - [A forked child wrote to its parent's folder, or unlocked it by exiting](forked-child-shares-the-folder.md)
@@ -97,6 +105,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An insert at an edge that was catching up was called safe, and never showed](insert-without-a-past.md)
 - [An interrupted import did not say where to go on from](interrupted-import.md)
 - [Interrupted seal leaves no ledger to count in](interrupted-seal-leaves-no-ledger-to-count-in.md)
+- [An issuer's keys that never worked](issuers-keys.md)
 - [An issuer's second role strands saved writes](issuers-second-role-strands-saved-writes.md)
 - [A large join stopped every edge, or used up its memory](join-that-grows.md)
 - [Apply missed a large join of today's rows](join-trial-had-no-date.md)
@@ -112,6 +121,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A table of large rows could not be watched, and a stream's feed was never dropped](large-rows-in-streams.md)
 - [A list was called current though an edit was held up several edges away](late-edit-called-current.md)
 - [Checks that let a wrong answer pass, or that hung](lax-checks.md)
+- [A ledger had no summary in a cluster of four](ledger-had-no-summary-among-four-edges.md)
 - [An edge was left out while it had the only other copy of a safe add](left-out-with-a-safe-batch.md)
 - [The library killed a game as it exited, lost a change, or stopped syncing in silence](library-ends-its-host.md)
 - [The load tool counted a list as wrong that its edge had not called current](light-phones-ignored-not-current.md)
@@ -119,10 +129,12 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A listener got corrupt rows when its view became a product, or stopped being one](listener-across-shapes.md)
 - [A listener on a huge product would have used up the game's memory](listener-on-a-huge-product.md)
 - [A listener slept through a new token](listener-slept-through-a-new-token.md)
+- [Under load, totals did not go around failed links](load-kept-totals-from-going-around.md)
 - [On a busy machine the load tool let no phone leave between two stops](load-skips-every-step.md)
 - [A lone edge did not get over a start on a full disk](lone-edge-on-a-full-disk.md)
 - [Lone edge on a new port cannot be backed up](lone-edge-on-a-new-port-cannot-be-backed-up.md)
 - [Adds that passed a lost total during the search for it were called safe](lost-totals-that-still-hide-adds.md)
+- [Memory beyond the budgets](memory-beyond-the-budgets.md)
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
 - [Misread SQL passed the check under another spelling](misread-sql-was-found-by-its-spelling.md)
 - [A lost disk took only part of a write with edits and adds](mixed-write-in-part.md)
@@ -138,18 +150,22 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An older row came back until the write that removed it arrived](older-row-comes-back.md)
 - [A phone with a right clock showed the wrong day](one-clock-confirmed-the-date.md)
 - [One failed request was taken for silence](one-failed-request-was-silence.md)
+- [One phone set the rate of all connections](one-phone-set-the-rate-of-connections.md)
 - [One bad sector could take both copies of a phone's record](one-sector-took-both-records.md)
 - [One slow edge stopped the lists of all the others](one-slow-edge.md)
 - [Damage to a page's header hid rows from a running replica](page-header-hides-rows.md)
 - [Pages missed rows, repeated them, or never ended](pages-noted-their-place-by-whole-rows.md)
 - [A phone with a right clock went back days](phone-goes-back-days.md)
 - [A phone never tried an address that had once retired](phone-shunned-a-retired-address.md)
+- [A phone took an older SQL file for the cluster's last word](phone-took-an-older-file-for-the-last.md)
 - [A phone's pages give a key twice](phones-pages-give-a-key-twice.md)
 - [A `PN_COUNTER` stopped counting in silence](pn-counter-stops.md)
 - [A power cut in a large write was called damage](power-cut-called-damage.md)
 - [After a power cut, edges waited for one that had died long before](power-cut-with-witnesses-in-memory.md)
 - [A wiped keeper lost a second on every other page of its backlog](question-overtakes-an-acknowledgement.md)
+- [Readers learned of rows and counts that were not theirs](readers-learned-of-other-rows.md)
 - [A write that had counted was answered as if it had not](refusal-of-a-write-that-counted.md)
+- [A refused or abandoned command acted later](refused-commands-acted-later.md)
 - [One write that a new role might not make held up all later ones](refused-write-blocks-later-ones.md)
 - [An edge that had taken many edits alone froze when it rejoined](rejoining-with-many-edits.md)
 - [Repairs and new edges waited where nothing forced them to](repairs-waited-for-nothing.md)
@@ -160,13 +176,17 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`restore --all` dropped a batch that lay behind a gap](restore-dropped-a-batch-behind-a-gap.md)
 - [`restore` dropped edits and batches that its backup had](restore-dropped-edits.md)
 - [What a restore had undone came back](restore-fenced-nothing-off.md)
+- [A restore let back in whom the witnesses refused](restore-let-the-refused-back-in.md)
+- [A restore gave the export back to the old destination](restore-undid-an-exports-take-over.md)
 - [A cluster that was restored with an older folder never became ready](restore-with-old-keys.md)
 - [Restored folders lacked parts of the backup](restored-folders-lacked-parts-of-the-backup.md)
 - [Resumed backup holds half a write](resumed-backup-holds-half-a-write.md)
 - [`retire` dropped adds that were waiting for a ledger that did not exist yet](retire-after-an-interrupted-seal.md)
 - [Two retirements after an interrupted `grow` left one keeper](retire-left-a-lone-keeper.md)
+- [An edge that was handing over refused the exporter](retiring-edge-refused-the-exporter.md)
 - [Retried stamp hides safe adds at a refounded edge](retried-stamp-hides-safe-adds-at-a-refounded-edge.md)
 - [A return never ended on a link that drops](return-never-ends-on-a-link-that-drops.md)
+- [Revocations that did not hold](revocations-that-did-not-hold.md)
 - [One `revoke` on a fast clock undid all revocations, and later ones too](revoke-with-a-fast-clock.md)
 - [A revoked token finished a slow request](revoked-token-finished-its-request.md)
 - [An edge owed for roll calls without bound](roll-call-debt.md)
@@ -194,6 +214,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Open: on a slow link, a change of the layout delays an edge that is catching up](slow-links-and-new-layouts.md)
 - [A transfer that was slower than a timer began again from nothing, for ever](slow-links-between-edges.md)
 - [After a long recovery on slow links, batches were held for many seconds more](slow-to-let-go.md)
+- [Under a fault, a small write cost every total](small-writes-cost-every-total.md)
 - [Six small wrong answers](small-wrong-answers.md)
 - [A SQL file that only one disk had reached phones](sql-file-on-one-disk.md)
 - [A list was called current though its counts were over five seconds old](stale-lists-called-current.md)
@@ -203,6 +224,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Stalled edge closes today on a lapsed vote](stalled-edge-closes-today-on-a-lapsed-vote.md)
 - [Strangers' headers, and four phones' stalled uploads, took everybody's room](stalled-senders-took-the-room.md)
 - [The length of a stamp told a writer the total](stamp-length.md)
+- [A stamp that rested on lost edits was never safe](stamp-on-lost-edits-was-never-safe.md)
 - [A write could be prepared, and then not committed](stamp-too-long-to-commit.md)
 - [A stamp carried too much, or too little](stamps-carried-too-much-or-too-little.md)
 - [Edges that were starved of CPU gave stale answers](starved-edges.md)
@@ -234,6 +256,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`token --save` overwrote any file](token-overwrote-a-file.md)
 - [Token passes for another key's greatest maximum](token-passes-for-another-keys-greatest-maximum.md)
 - [Abandoned stamps made every read token longer, until none was accepted](tokens-after-abandoned-stamps.md)
+- [Read tokens that spread too much, or asked for too little](tokens-and-the-overlay.md)
 - [Read tokens were refused by edges that had reached them](tokens-that-no-edge-honoured.md)
 - [A total that had outlived its batches hid adds that were called safe](total-without-its-batches.md)
 - [A total without its shares hid a side's own adds](total-without-its-shares.md)
@@ -248,6 +271,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Views that grew after their file was applied could use up an edge's memory together](views-that-grow-together.md)
 - [An edge that was far behind answered reads as if it were not](stale-counts-at-a-slow-edge.md)
 - [A late batch took a total past the barrier](late-batch-passed-the-barrier.md)
+- [Webhook events came days early, or waited behind refused ones](webhook-events-came-early-or-late.md)
 - [`retire`, `replace` and a rollback dropped a webhook's waiting events](webhook-queues-were-not-counted-as-data.md)
 - [One `why` could use up an edge's memory](why-memory.md)
 - [Why stated a false total](why-summed-part-of-a-group.md)
