@@ -10,6 +10,6 @@
 
 **Tests.** `apply-swaps-the-columns-of-a-views-key` and `apply-gives-a-view-another-first-column`.
 
-**Wrong guesses.** That the rule belonged with the other rules for views. Those are also held against every view that devices once read, so a cluster that had already moved a key could have applied no further file. Devices go by names.
+**Wrong guesses.** That a view which was dropped and brought back needed no such rule, since devices go by names. An independent check of the fix read one by key (`dropped-view-comes-back-with-its-key-swapped`). The rule now holds of those too, unless the present file already breaks it.
 
 **Cost.** Such a change needs a new view.

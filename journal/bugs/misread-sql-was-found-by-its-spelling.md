@@ -10,6 +10,6 @@
 
 **Tests.** `typed-constant-escapes-the-check`, `expressions-differ-from-postgresql-unlisted`, `check-ignores-what-stands-before-owner-to`, and `a_misread_form_is_refused_however_it_is_spelled_and_wherever_it_stands`.
 
-**Wrong guesses.** That the finished plan could be judged instead. Defaults and widened constants have been evaluated by then.
+**Wrong guesses.** That the finished plan could be judged instead. Defaults and widened constants have been evaluated by then. And that only a wholly constant operand mattered: an independent check of the fix found that `COALESCE(x, 'f')::BOOLEAN` had stopped being refused (`constant-under-coalesce-escapes-the-check`), and that four sound forms were.
 
 **Cost.** A new file is compiled once more, and so is the one before it. A date plus an interval that passes through a subquery's column before it is cast to text still ends in `+00`: to follow it there needs a type for times without a zone.

@@ -10,6 +10,6 @@
 
 **Tests.** `watch-ends-when-one-edge-of-five-dies`.
 
-**Wrong guesses.** That the last round was enough. A round is three edges, and all three may be dead.
+**Wrong guesses.** That the last round was enough. A round is three edges, and all three may be dead. And that no caller cared: a starting exporter tried again only after a silence, and now does after any passing error.
 
 **Cost.** If the whole cluster stops within a request's patience, the error is the last thing that an edge said.

@@ -94,7 +94,8 @@ impl App {
         let (columns, any) =
             (earlier.columns.iter().map(column), Definition::Table(Concurrent::PickOne));
         let was = Relation::new(&earlier.name, columns.collect(), earlier.key_len, any);
-        check_view(&was, &self[now]).map_err(|Unsafe { relation, message, .. }| {
+        let checked = check_view(&was, &self[now]).and_then(|()| check_key_order(&was, &self[now]));
+        checked.map_err(|Unsafe { relation, message, .. }| {
             let message = format!("{message}: devices once read a view of that name");
             locate(self.source(), relation, None, message, "give the new one another name")
         })

@@ -94,7 +94,7 @@ pub fn run(options: &Options, connection: &Connection) -> Result<()> {
 }
 
 fn export(options: &Options, connection: &Connection) -> Result<()> {
-    let is_away = |it: &anyhow::Error| matches!(it.downcast_ref(), Some(Error::Unreachable { .. }));
+    let is_away = |it: &anyhow::Error| it.downcast_ref().is_some_and(Error::is_passing);
     let source = loop {
         match first_source(connection, connection.patience) {
             Err(error) if is_away(&error) && !options.once => {

@@ -64,7 +64,7 @@ pub(super) fn declares_nothing(statement: &mut Statement) -> bool {
         read_owner(statement)
     } else if statement.eat("COMMENT ON") {
         read_object(statement).and_then(|()| statement.expect("IS")).map(|()| {
-            statement.eat("E");
+            statement.choose(&[("E", ()), ("U &", ())]);
             statement.skip();
         })
     } else if statement.eat("SELECT pg_catalog . set_config ( 'search_path'") {
@@ -98,13 +98,14 @@ fn read_object(statement: &mut Statement) -> Outcome<()> {
     statement.eat("IF EXISTS");
     statement.eat("ONLY");
     statement.parse(|parser| parser.parse_object_name(false))?;
-    if statement.eat("ON") {
+    if statement.eat("ON DOMAIN") || statement.eat("ON") {
         statement.parse(|parser| parser.parse_object_name(false))?;
     }
-    if statement.eat("(") {
-        while !statement.eat(")") && statement.next() != &Token::EOF {
-            statement.skip();
-        }
+    let mut depth = usize::from(statement.eat("("));
+    while depth > 0 && statement.next() != &Token::EOF {
+        depth += usize::from(statement.next() == &Token::LParen);
+        depth -= usize::from(statement.next() == &Token::RParen);
+        statement.skip();
     }
     Ok(())
 }

@@ -131,25 +131,7 @@ impl Expressions<'_> {
             let message = "a date plus an interval is a TIMESTAMPTZ, so its text ends in +00";
             return Some(Fault::new(message, "cast the date to TIMESTAMPTZ first"));
         }
-        let is_variable = |it: &Expr| {
-            matches!(it, Expr::Column(_) | Expr::Claim(_) | Expr::InQuery(..) | Expr::Today)
-        };
-        let quoted = first(operand, &is_variable).is_none().then(|| operand.eval(&[]))?;
-        let cast = Expr::Call(Function::Cast(to), vec![Expr::Literal(quoted.clone())]);
-        let (message, help) = if quoted.as_text()?.contains('\\') && to == Type::Bytes {
-            (
-                format!("{quoted} is cast to the bytes of those very characters, with no escapes"),
-                "write bytes as X'0aff'",
-            )
-        } else if cast.eval(&[]) == Value::Null {
-            (
-                format!("{quoted} is no {to} here, so the cast gives NULL"),
-                "write TRUE, FALSE, a finite number in decimal, or NULL",
-            )
-        } else {
-            return None;
-        };
-        Some(Fault::new(message, help))
+        misread_constant(operand, to)
     }
 
     /// The `arguments` have not been widened yet.
@@ -185,13 +167,54 @@ impl Expressions<'_> {
 
     /// Whether PostgreSQL may give it the type `TIMESTAMP`, which has no time zone.
     fn is_zoneless(&self, time: &Expr) -> bool {
-        self.type_of(time) == Some(Type::Timestamp)
-            && !matches!(time, Expr::Call(Function::Cast(_), _))
-            && (self.shifted_dates.contains(time) || time.operands().any(|it| self.is_zoneless(it)))
+        let is_time = |it: &&Expr| self.type_of(it) == Some(Type::Timestamp);
+        let times = Vec::from_iter(time.operands().filter(is_time));
+        self.shifted_dates.contains(time)
+            || is_time(&time)
+                && !matches!(time, Expr::Call(Function::Cast(_), _))
+                && !times.is_empty()
+                && times.into_iter().all(|it| self.is_zoneless(it))
     }
 
     pub(super) fn type_of(&self, expr: &Expr) -> Option<Type> {
         expr.domain(&self.row).ok()?.ty
+    }
+}
+
+/// Judges the cast of each text constant that `operand` may be.
+fn misread_constant(operand: &Expr, to: Type) -> Option<Fault> {
+    let is_variable = |it: &Expr| {
+        matches!(it, Expr::Column(_) | Expr::Claim(_) | Expr::InQuery(..) | Expr::Today)
+    };
+    if first(operand, &is_variable).is_some() {
+        return choices(operand).into_iter().find_map(|it| misread_constant(it, to));
+    }
+    let quoted = operand.eval(&[]);
+    let cast = Expr::Call(Function::Cast(to), vec![Expr::Literal(quoted.clone())]);
+    let (message, help) = if quoted.as_text()?.contains('\\') && to == Type::Bytes {
+        (
+            format!("{quoted} is cast to the bytes of those very characters, with no escapes"),
+            "write bytes as X'0aff'",
+        )
+    } else if cast.eval(&[]) == Value::Null {
+        (
+            format!("{quoted} is no {to} here, so the cast gives NULL"),
+            "write TRUE, FALSE, a finite number in decimal, or NULL",
+        )
+    } else {
+        return None;
+    };
+    Some(Fault::new(message, help))
+}
+
+/// The operands that `expr` may give as they are.
+fn choices(expr: &Expr) -> Vec<&Expr> {
+    use Function::{Case, Cast, Coalesce, Greatest, Least, NullIf};
+    match expr {
+        Expr::Call(Coalesce | Greatest | Least | Cast(Type::Text), all) => all.iter().collect(),
+        Expr::Call(NullIf, all) => all.iter().take(1).collect(),
+        Expr::Call(Case, arms) => arms.chunks(2).filter_map(<[_]>::last).collect(),
+        _ => Vec::new(),
     }
 }
 

@@ -98,7 +98,9 @@ impl Versions {
         app.check_as_new(Some(&base.app))?;
         for entry in self.0.values() {
             if let State::Withdrawn(_, views) = &entry.state {
-                views.iter().try_for_each(|view| app.check_against(view))?;
+                // An earlier release may have let `base` move a view's key.
+                let mut kept = views.iter().filter(|view| base.app.check_against(view).is_ok());
+                kept.try_for_each(|view| app.check_against(view))?;
             }
         }
         let (mut versions, mut rivals) = (self.clone(), Vec::new());
