@@ -3,7 +3,10 @@
 //! Invariant: no key goes back. Files may be old, since volumes are restored and folders copied, so
 //! the charter says which seal keys are used, and which certificates and CA may be installed.
 
-use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::sync::{
+    Arc, Mutex, PoisonError, RwLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use driftwood_protocol::{Charter, EdgeId, RelayKeys, Secrets};
 use tokio::sync::watch;
@@ -24,6 +27,8 @@ pub(crate) struct Keyring {
     keys: RwLock<Arc<Keys>>,
     /// Held from reading the present keys until new ones are in their place.
     installing: Mutex<()>,
+    /// Other edges have answered without the earlier seal key that this one lacks.
+    has_asked_in_vain: AtomicBool,
 }
 
 pub(crate) struct Keys {
@@ -46,7 +51,14 @@ impl Keyring {
         charter: watch::Receiver<Arc<Charter>>,
     ) -> Result<Self, ClusterError> {
         let keys = RwLock::new(Keys::checked(folder, seat, folder.credentials(seat.0)?)?.into());
-        Ok(Self { folder: folder.clone(), seat, charter, keys, installing: Mutex::default() })
+        Ok(Self {
+            folder: folder.clone(),
+            seat,
+            charter,
+            keys,
+            installing: Mutex::default(),
+            has_asked_in_vain: false.into(),
+        })
     }
 
     /// As the charter has them now.
@@ -85,6 +97,15 @@ impl Keyring {
             }
             Ok(())
         })
+    }
+
+    /// Whether it lacks a seal key that it may be about to get.
+    pub fn expects_a_seal_key(&self, keys: &Keys) -> bool {
+        keys.lacks_seal_key || keys.lacks_any_seal_key && !self.has_asked_in_vain.load(Relaxed)
+    }
+
+    pub fn set_asked_in_vain(&self, is_in_vain: bool) {
+        self.has_asked_in_vain.store(is_in_vain, Relaxed);
     }
 
     fn named(&self, seal_keys: &str) -> String {

@@ -64,13 +64,13 @@ struct Spread {
 
 pub fn run(options: &Options) -> Result<()> {
     let (app, profile) = (Arc::new(check::load(&options.app)?), options.access.administrator()?);
-    let Gathered { versions, seat, reach, are_all } = gather(&profile)?;
+    let Gathered { versions, seat, reach, lacks_a_minority } = gather(&profile)?;
     let base = base(&versions, options.after.as_deref())?;
     let proposal = versions.propose(app.clone(), &base);
     let mut proposal =
         proposal.map_err(|reason| reason.in_file(options.app.display().to_string()))?;
     let is_new = proposal.versions != versions;
-    if !is_new && !are_all {
+    if !is_new && lacks_a_minority {
         proposal.reaffirm();
     }
     let Proposal { version, changes, rivals, .. } = &proposal;
@@ -169,8 +169,9 @@ fn hand_over(
 /// The versions that the answering edges have.
 struct Gathered {
     versions: Versions,
-    /// Whether every edge has answered. A silent one may have a later file.
-    are_all: bool,
+    /// Whether most edges have answered, but not all. A silent one may have a file that never spread.
+    /// If most are silent, theirs may be the cluster's file, which a repetition must not outrank.
+    lacks_a_minority: bool,
     /// An edge that answers, and a profile that has it.
     seat: usize,
     reach: Profile,
@@ -181,6 +182,8 @@ fn gather(given: &Profile) -> Result<Gathered> {
     let surveyed = survey::look(given, &ProgressBar::hidden())?;
     let are_all =
         surveyed.cluster.edges.iter().all(|it| it.status.is_some() || !is_listed(given, it));
+    let statuses = surveyed.cluster.edges.iter().flat_map(|it| &it.status);
+    let are_most = 2 * statuses.filter(|it| it.caught_up).count() > surveyed.cluster.edges.len();
     let (edges, profile) = (surveyed.cluster.edges.into_iter(), &surveyed.profile);
     let mut answering = Vec::from_iter(edges.filter_map(|it| Some((it.edge.into(), it.status?))));
     // One that is catching up may know only the file that it was started with.
@@ -202,7 +205,12 @@ fn gather(given: &Profile) -> Result<Gathered> {
         ensure!(versions.admits(&more), "edges {first} and {seat} run unrelated SQL files");
         versions.merge(&more);
     }
-    Ok(Gathered { versions, are_all, seat: first, reach: surveyed.profile })
+    Ok(Gathered {
+        versions,
+        lacks_a_minority: are_most && !are_all,
+        seat: first,
+        reach: surveyed.profile,
+    })
 }
 
 /// An edge that a profile leaves out may be beyond its user's reach, so its silence says nothing.
@@ -225,6 +233,11 @@ fn describe(proposal: &Proposal, base: VersionId, is_new: bool) -> String {
             "From version {base} to {}:\n\n{}",
             proposal.version,
             check::changes_text(&proposal.changes)
+        ),
+        false if proposal.version != base => format!(
+            "This file is version {base} already. It becomes {}, to outrank any file that only the \
+             silent edges have.",
+            proposal.version
         ),
         false => format!("This file is version {base} already."),
     };

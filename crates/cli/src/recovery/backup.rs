@@ -108,7 +108,7 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
         sift(backup, |_| false)?;
         bail!(
             "the tables changed so much between the snapshots that a write might be restored without \
-             its adds. Try again when fewer rows are written, or use --anyway"
+             its adds, so they were discarded. Take new ones when fewer rows are written, or with --anyway"
         );
     }
 

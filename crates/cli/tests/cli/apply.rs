@@ -227,6 +227,10 @@ fn a_plan_is_printed_an_unsafe_file_is_refused_and_a_version_outlives_restarts()
     let reaffirmed = applied["version"].as_str().unwrap().replacen("2-", "4-", 1);
     assert_eq!(apply(&desk, &widened())["version"], reaffirmed);
     desk.run("write add clicks 1 --amount 4");
+    // A minority must not outrank what the others take meanwhile.
+    cluster.kill(1);
+    desk.fails("apply new.sql", "has not spread");
+    assert_eq!(desk.json("apply new.sql --dry-run")["version"], reaffirmed);
     drop(cluster);
 
     // Each edge is started with the first file again.

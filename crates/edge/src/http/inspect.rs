@@ -158,6 +158,7 @@ impl Service {
             copying_export: ledger.is_copying_export,
         });
         let advice = advise(&core, &self.charter.borrow().layout);
+        let uses_days = self.charter.borrow().versions.uses_days();
         let (wire, batches) = (&self.metrics.link_wire, &self.metrics.link_batches);
         let seal_trouble = self.check_seal_key().err().map(|failure| failure.detail.message);
         Ok(EdgeStatus {
@@ -171,7 +172,7 @@ impl Service {
             run: self.run,
             layout_version: self.charter.borrow().layout.version(),
             clock_s: jsonwebtoken::get_current_timestamp(),
-            agreed_date: self.charter.borrow().date.map(|date| date.to_string()),
+            agreed_date: self.charter.borrow().date.filter(|_| uses_days).map(|it| it.to_string()),
             uptime_s: self.started.elapsed().as_secs(),
             process: crate::process::cost(),
             caught_up: !core.catching_up && !core.is_behind && seal_trouble.is_none(),

@@ -129,19 +129,19 @@ impl Pinned {
         self.clone().until_current(attempt).await
     }
 
-    /// Under a key that has been dropped, nothing tells a stamp that has counted from a forged one.
+    /// Under a key that has been dropped or lost, nothing tells a stamp that has counted from a forged one.
     fn open_stamp(&self, caller: &Caller, text: &str) -> Result<Stamp, Failure> {
         let keys = self.keyring.keys();
         keys.cipher.open_stamp(caller, text).ok_or_else(|| {
             let advice = "commit a stamp unchanged, with the subject and role that prepared it";
-            if keys.lacks_any_seal_key {
+            if self.keyring.expects_a_seal_key(&keys) {
                 let message = format!(
                     "this edge is fetching an earlier seal key, which may open this stamp; try another \
                      edge, and {advice}"
                 );
                 return Failure::new(ErrorCode::CatchingUp, message);
             }
-            if !self.charter.borrow().secrets.has_dropped_a_seal_key() {
+            if !keys.lacks_any_seal_key && !self.charter.borrow().secrets.has_dropped_a_seal_key() {
                 return Failure::invalid(format!("this cluster made no such stamp for this caller; {advice}"));
             }
             let message = format!(

@@ -19,6 +19,8 @@ use crate::tls;
 const PAUSE: Duration = Duration::from_millis(250);
 /// It slows to this for an earlier key, which after an interrupted rotation no edge may have.
 const PAUSE_MAX: Duration = Duration::from_secs(10);
+/// After this many answers without such a key, clients are no longer told to wait for it.
+const ANSWERS_MAX: usize = 8;
 const KEYS_BYTES_MAX: u64 = 1 << 20;
 
 /// Asks edges at random, whenever and for as long as this one lacks a key that seals, or once did.
@@ -27,11 +29,13 @@ pub(crate) async fn fetch_seal_keys(
     mut charters: watch::Receiver<Arc<Charter>>,
 ) {
     loop {
-        let (mut attempts, mut pause) = (JoinSet::new(), PAUSE);
+        let (mut attempts, mut pause, mut answers) = (JoinSet::new(), PAUSE, 0);
         while links.keyring.keys().lacks_any_seal_key {
             let charter = charters.borrow().clone();
             let others = charter.layout.edges().filter(|&edge| edge != links.hello.seat);
-            if let Some(edge) = others.choose(&mut rand::rng()) {
+            let other = others.choose(&mut rand::rng());
+            links.keyring.set_asked_in_vain(other.is_none() || answers >= ANSWERS_MAX);
+            if let Some(edge) = other {
                 attempts.spawn(fetch(links.clone(), edge));
             }
             if let Ok(Err(_closed)) = timeout(pause, charters.changed()).await {
@@ -39,8 +43,11 @@ pub(crate) async fn fetch_seal_keys(
             }
             let is_urgent = links.keyring.keys().lacks_seal_key;
             pause = if is_urgent { PAUSE } else { PAUSE_MAX.min(pause + PAUSE) };
-            while attempts.try_join_next().is_some() {}
+            while let Some(attempt) = attempts.try_join_next() {
+                answers += usize::from(matches!(attempt, Ok(Ok(()))));
+            }
         }
+        links.keyring.set_asked_in_vain(false);
         drop(attempts);
         if charters.changed().await.is_err() {
             return;

@@ -87,6 +87,11 @@ impl Versions {
         self.standing().map(|version| version.id()).filter(move |&id| Some(id) != current)
     }
 
+    /// Whether any that stands uses dates. If none does, the charter's date is no longer kept up.
+    pub fn uses_days(&self) -> bool {
+        self.standing().any(|it| it.app.uses_days())
+    }
+
     /// Whether the application with this digest is one of them.
     pub fn has(&self, digest: u64) -> bool {
         self.0.contains_key(&digest)

@@ -13,7 +13,7 @@ use super::{
     handover::Recipients,
     links::Neighbours,
     message::{Envelope, Message, SentCharter, Topic},
-    restoring::{restored_key, unconfirmed_restore_key},
+    restoring::{follow_restore_of, restored_key, unconfirmed_restore_key},
     tree::{Reports, Shape},
     tuning::DETOUR_MS,
 };
@@ -66,12 +66,7 @@ impl Amendments {
     ) -> Result<Self, OpenError> {
         let mut is_restore_unconfirmed = disk.get(&unconfirmed_restore_key()).is_some();
         let mut charter: Charter = match Charter::load(disk)? {
-            // The restore was thrown away. This disk has only what clients have saved on it, which any history can take.
-            Some(charter) if is_restore_unconfirmed && given.restoration < charter.restoration => {
-                let charter = Charter { restoration: given.restoration, ..charter };
-                charter.save(disk);
-                charter
-            }
+            Some(charter) if is_restore_unconfirmed => follow_restore_of(given, charter, disk),
             Some(charter) => charter,
             None => {
                 is_restore_unconfirmed = given.restoration > 0;

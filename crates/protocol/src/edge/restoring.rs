@@ -7,7 +7,7 @@
 //! Invariant: if every edge is restored, each disk has exactly the totals that the restored keepers
 //! count. With less, an edge would show less than the backup, and with more it would hide later counts.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 
 use driftwood_lattice::Lattice;
 
@@ -34,6 +34,32 @@ pub(super) fn restored_key() -> Vec<u8> {
 /// It has a record on a disk that began empty under a file which names a restore, until its edge has caught up.
 pub(super) fn unconfirmed_restore_key() -> Vec<u8> {
     Space::Edge.key(&[b"unconfirmed restore"])
+}
+
+/// Moves the `stored` charter of a disk whose restore is unconfirmed to the restore of the `given` file.
+/// Such a disk has only what clients have saved on it, which any history can take.
+///
+/// An earlier file may mean that the restore was thrown away, or only be old, so the way back stays open.
+/// No undone seat or SQL file may come that way. So the disk follows no earlier file that would change
+/// its seats, and returns only in the era in which it left.
+pub(super) fn follow_restore_of(
+    given: &Charter,
+    stored: Charter,
+    disk: &mut dyn Storage,
+) -> Charter {
+    let left_key = |it: &Charter| Space::Edge.key(&[b"left era", &it.era().to_be_bytes()]);
+    let moved = Charter { restoration: given.restoration, ..stored.clone() };
+    let joined = moved.joined(given);
+    let keeps_seats = joined.seating() == moved.seating() && joined.roster == moved.roster;
+    match given.restoration.cmp(&stored.restoration) {
+        Ordering::Less if keeps_seats => disk.put(&left_key(&stored), &[1]),
+        Ordering::Greater if disk.get(&left_key(&moved)).is_some() => {
+            disk.delete(&left_key(&moved))
+        }
+        _ => return stored,
+    }
+    moved.save(disk);
+    moved
 }
 
 /// The merge of what the snapshots of a backup hold, apart from what their ledgers have folded.

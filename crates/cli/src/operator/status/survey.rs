@@ -45,6 +45,10 @@ pub fn look(given: &Profile, progress: &ProgressBar) -> Result<Surveyed> {
     let (informant, charter) = latest_charter(given, &answers).unzip();
     let charter = charter.unwrap_or_default();
     let profile = follow_roster(given, &charter, &mut answers, progress)?;
+    if informant.is_some() && !charter.versions.uses_days() {
+        // An earlier release goes on telling the last date that it agreed on.
+        answers.values_mut().flatten().for_each(|(status, _)| status.agreed_date = None);
+    }
     let report = |(seat, answer): (usize, Result<_, Error>)| {
         EdgeReport::new(seat as u16, profile.edges[seat].clone(), answer.map_err(describe))
     };
