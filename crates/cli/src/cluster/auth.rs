@@ -109,7 +109,7 @@ fn set(mut change: Change, iss: &str, issuer: Option<Issuer>, done: String) -> R
         "changing whom the cluster trusts needs the present authority/ca.key; use the folder from \
          which the authority was last rotated"
     );
-    charter.set_issuer(iss, issuer.clone());
+    charter.set_issuer(iss, issuer.clone(), SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64);
     let answers = change.offer(&charter, charter.layout.edges())?;
     ensure!(!answers.is_empty(), "no edge has taken it; see `driftwood status`, and try again");
     ensure!(

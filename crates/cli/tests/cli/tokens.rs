@@ -243,7 +243,7 @@ fn only_the_holder_of_the_cas_key_adds_an_issuer_and_mistakes_are_refused() {
     }
     let mut thief = site.client(0, &site.edges.token_as("thief", "administrator"));
     let mut charter = thief.charter().unwrap();
-    charter.set_issuer(&login.issuer, Some(Issuer::default()));
+    charter.set_issuer(&login.issuer, Some(Issuer::default()), 0);
     assert!(matches!(
         thief.amend(&charter),
         Err(Error::Refused { code: ErrorCode::Forbidden, .. })

@@ -3,13 +3,19 @@
 //! An edge takes adds while it catches up, even if it is cut off. On an old or empty disk it would
 //! otherwise judge them by an earlier SQL file, and admit tokens that it has refused before.
 
-use std::{fs, io, path::PathBuf, sync::Arc};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use driftwood_api::files::write_secret;
 use driftwood_protocol::{Charter, Edge, Millis, Versions};
 
 /// After a failed write, the next try waits this long.
 const RETRY_MS: Millis = 5_000;
+/// By how much the rules can grow while their disk is full.
+const GROWTH_BYTES: usize = 16 << 10;
 
 pub(super) struct RulesFile {
     path: PathBuf,
@@ -28,6 +34,7 @@ impl RulesFile {
         if let Some(error) = read.as_ref().err().filter(|it| it.kind() != io::ErrorKind::NotFound) {
             tracing::warn!(%error, file = %path.display(), "cannot read the copy of the rules");
         }
+        keep_reserve(&path);
         Self { path, rules: read.ok(), is_unwritten: false, matched: Arc::default(), retry_at: 0 }
     }
 
@@ -64,7 +71,22 @@ impl RulesFile {
     }
 
     fn write(&self) -> io::Result<()> {
-        write_secret(&self.path, &serde_json::to_string(&self.rules)?).map_err(io::Error::other)?;
+        let text = serde_json::to_string(&self.rules)?;
+        let _ = fs::remove_file(reserve_path(&self.path));
+        let written = write_secret(&self.path, &text);
+        keep_reserve(&self.path);
+        written.map_err(io::Error::other)?;
         self.path.parent().map_or(Ok(()), |folder| fs::File::open(folder)?.sync_all())
+    }
+}
+
+fn reserve_path(rules: &Path) -> PathBuf {
+    rules.with_extension("reserve")
+}
+
+/// Holds room for the next copy of the `rules`, or as much of that as the disk has.
+fn keep_reserve(rules: &Path) {
+    if let Ok(file) = fs::metadata(rules) {
+        let _ = fs::write(reserve_path(rules), vec![0; file.len() as usize + GROWTH_BYTES]);
     }
 }

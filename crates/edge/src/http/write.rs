@@ -1,9 +1,11 @@
 //! Writes: from JSON to the core's terms. The core checks the rights and the limits.
 
 use axum::{Extension, Json, body::Body, extract::State};
-use driftwood_flow::{Definition, Edit, Relation, RelationId, TallyKind, TallyOp, TallyOpError};
+use driftwood_flow::{
+    Definition, Edit, Relation, RelationId, TallyKind, TallyOp, TallyOpError, Value,
+};
 use driftwood_protocol::{Caller, Durability, Refusal, Request, Response, Stamp, Write};
-use serde::Deserialize;
+use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 
 use super::{Pinned, Shared, body::parse_json, write_room::VALUES_MAX};
@@ -19,6 +21,8 @@ use crate::{
 const BULK_BYTES: usize = 16 << 20;
 /// For roles that write no table. Parsed JSON is many times larger, and devices are many.
 const TALLIES_BYTES: usize = 1 << 20;
+/// The core takes no rows with more text than this, but would encode them all to find that out.
+const TEXT_BYTES_MAX: usize = Stamp::PLAIN_EDIT_BYTES_MAX;
 /// Room for the rest of a commit's body.
 const AROUND_STAMP_BYTES: usize = 1 << 10;
 
@@ -35,9 +39,8 @@ struct UnparsedWrite<'a> {
 /// The same for a [`PrepareRequest`].
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a write")]
-struct UnparsedPrepare<'a> {
-    #[serde(borrow)]
-    ops: Vec<&'a RawValue>,
+struct UnparsedPrepare<Op> {
+    ops: Vec<Op>,
     token: Option<String>,
 }
 
@@ -53,7 +56,8 @@ pub(super) async fn write(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<WriteReply>, Failure> {
-    let body = service.receive_write(&caller, body).await?;
+    let body = service.receive(body, service.write_limit_bytes(&caller)).await?;
+    service.take_room(&caller, &body).await?;
     let UnparsedWrite { ops, wait } = parse_json(&body)?;
     let request = |writes| Request::Write(caller.clone(), writes, wait.into());
     service.written(service.ask_to_write(&caller, &ops, request).await?)
@@ -71,9 +75,11 @@ pub(super) async fn prepare(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Json<PrepareReply>, Failure> {
-    let body = service.receive_write(&caller, body).await?;
-    let UnparsedPrepare { ops, token } = parse_json(&body)?;
+    let body = service.receive(body, service.write_limit_bytes(&caller)).await?;
+    let UnparsedPrepare::<IgnoredAny> { token, .. } = parse_json(&body)?;
     service.reach(token).await?;
+    service.take_room(&caller, &body).await?;
+    let UnparsedPrepare::<&RawValue> { ops, .. } = parse_json(&body)?;
     let request = |writes| Request::Prepare(caller.clone(), writes);
     let Response::Prepared(stamp) = service.ask_to_write(&caller, &ops, request).await? else {
         unreachable!("preparing is answered by Prepared");
@@ -162,7 +168,7 @@ impl Pinned {
         }))
     }
 
-    pub(super) fn write_limit_bytes(&self, caller: &Caller) -> usize {
+    fn write_limit_bytes(&self, caller: &Caller) -> usize {
         if self.app.may_write_tables(&caller.role) { BULK_BYTES } else { TALLIES_BYTES }
     }
 
@@ -175,7 +181,7 @@ impl Pinned {
         if ops.is_empty() {
             return Err(Failure::invalid("`ops` is empty; give at least one operation"));
         }
-        let mut values = 0;
+        let (mut values, mut bytes) = (0, 0);
         let convert = |(index, op): (usize, &&RawValue)| {
             let write = parse_json(op.get().as_bytes()).and_then(|op| self.write(caller, &op));
             let write = write.map_err(|mut failure| {
@@ -184,6 +190,15 @@ impl Pinned {
             })?;
             if let Write::Table(Edit::Insert { row, .. }) = &write {
                 values += row.len();
+                bytes += row.iter().map(text_bytes).sum::<usize>();
+            }
+            if bytes > TEXT_BYTES_MAX {
+                let message = format!(
+                    "this write is too large: with their defaults, its rows take over {} MB; send it \
+                     in smaller parts",
+                    TEXT_BYTES_MAX >> 20
+                );
+                return Err(Failure::new(ErrorCode::TooLarge, message));
             }
             if values > VALUES_MAX {
                 let message = format!(
@@ -212,6 +227,14 @@ impl Pinned {
             Definition::Tally(kind) => tally_write(id, relation, kind, op),
         };
         write.map_err(Failure::invalid)
+    }
+}
+
+fn text_bytes(value: &Value) -> usize {
+    match value {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        _ => 0,
     }
 }
 

@@ -1,12 +1,10 @@
 //! The memory that writes take once they are parsed, which is many times that of their bodies.
 //!
 //! Invariant: a large write has its room before it is parsed, and until the core has answered it.
-//! It takes all of that at once, so no two writes wait for each other.
+//! It takes all of that at once, so no two writes wait for each other, and none while it awaits a token.
 
 use std::time::Duration;
 
-use axum::body::Body;
-use bytes::Bytes;
 use driftwood_flow::Definition;
 use driftwood_protocol::Caller;
 use tokio::time::timeout;
@@ -45,13 +43,8 @@ impl Default for WriteRoom {
 }
 
 impl Pinned {
-    /// Reads the body of a write, and waits for room to parse it. One that needs it all goes alone.
-    pub(super) async fn receive_write(
-        &self,
-        caller: &Caller,
-        body: Body,
-    ) -> Result<Bytes, Failure> {
-        let body = self.receive(body, self.write_limit_bytes(caller)).await?;
+    /// Waits for room to parse the body of a write. One that needs it all goes alone.
+    pub(super) async fn take_room(&self, caller: &Caller, body: &[u8]) -> Result<(), Failure> {
         let (room, all_bytes) = match self.app.may_write_tables(&caller.role) {
             true => (&self.write_room.servers, SERVERS_BYTES),
             false => (&self.write_room.devices, DEVICES_BYTES),
@@ -62,7 +55,7 @@ impl Pinned {
             Charges::current().add(share.or(Err(Failure::overloaded()))?);
             self.check_token()?;
         }
-        Ok(body)
+        Ok(())
     }
 
     /// About the most that a body of this length can come to.

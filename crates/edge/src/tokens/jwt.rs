@@ -72,6 +72,10 @@ impl Body {
         text("role", &self.role)
     }
 
+    pub fn issued_s(&self) -> Result<Option<u64>, TokenError> {
+        date("iat", &self.iat)
+    }
+
     /// An empty list counts: it names no audience, so nobody may accept the token.
     pub fn has_audience(&self) -> Result<bool, TokenError> {
         self.audiences().map(|_| self.aud.is_some())
@@ -108,7 +112,7 @@ impl Body {
     pub fn claims(&self, role: &str, home: u16) -> Result<Claims, TokenError> {
         self.issuer()?;
         text("jti", &self.jti)?;
-        date("iat", &self.iat)?;
+        self.issued_s()?;
         let sub = text("sub", &self.sub)?.ok_or(TokenError::Missing("sub"))?;
         let exp = date("exp", &self.exp)?.ok_or(TokenError::Missing("exp"))?;
         let nbf = date("nbf", &self.nbf)?.unwrap_or(0);

@@ -45,7 +45,8 @@ impl Pass {
     /// been given more roles since.
     pub fn earlier_caller(token: &str, charter: &Charter, keys: &IssuerKeys) -> Option<Caller> {
         let jwt = Jwt::parse(token).ok()?;
-        let role = jwt.body.issuer().ok()?.and_then(|iss| charter.issuers.former_default_role(iss));
+        let (iss, issued_s) = (jwt.body.issuer().ok()?, jwt.body.issued_s().ok()?);
+        let role = iss.and_then(|iss| charter.issuers.former_default_role(iss, issued_s));
         let pass = Self::of(&jwt, role, charter, keys).ok()?;
         pass.check_trust(charter, keys).ok().map(|()| pass.caller())
     }

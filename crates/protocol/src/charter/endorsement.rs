@@ -301,7 +301,7 @@ mod tests {
         let unendorsed = Charter::from(Layout::for_edges(3));
         for own in [rotated(&unendorsed, "first", "ca"), unendorsed] {
             let mut added = own.clone();
-            added.set_issuer("login", Some(Issuer::default()));
+            added.set_issuer("login", Some(Issuer::default()), 0);
             assert_ne!(added.guarded_parts(), own.guarded_parts());
             assert!(own.lacks_keys_of(&added) && added.unguarded_parts().issuers.is_empty());
             assert_eq!(heard(&own, &added), own);
@@ -310,7 +310,7 @@ mod tests {
             let endorsed = rotated(&added, "first", "ca");
             assert_eq!(heard(&own, &endorsed), endorsed);
             let mut removed = endorsed.clone();
-            removed.set_issuer("login", None);
+            removed.set_issuer("login", None, 0);
             assert_eq!(heard(&endorsed, &removed), endorsed);
         }
     }

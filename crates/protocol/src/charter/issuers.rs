@@ -10,8 +10,8 @@ const SEPARATOR: char = '#';
 
 /// Each issuer, by the `iss` of its tokens. A removed one stays listed, so that it cannot come back.
 ///
-/// An issuer that had one role, and now has not, has a second entry with that role. Its name ends in the
-/// separator, so no release takes it for an issuer.
+/// An issuer that had one role, and now has not, has a second entry with that role and when it ended. Its
+/// name ends in the separator, so no release takes it for an issuer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Issuers(BTreeMap<String, Entry>);
@@ -74,15 +74,18 @@ impl Issuers {
     }
 
     /// The role that tokens of `iss` had when they last needed to name none, before its present roles.
-    pub fn former_default_role(&self, iss: &str) -> Option<&str> {
-        Some(self.0.get(&Self::subject(iss, ""))?.issuer.roles.first()?)
+    /// A token that says that it was issued after that never had it.
+    pub fn former_default_role(&self, iss: &str, issued_s: Option<u64>) -> Option<&str> {
+        let Issuer { roles, added_ms: ended_ms, .. } = &self.0.get(&Self::subject(iss, ""))?.issuer;
+        issued_s.is_none_or(|it| it <= ended_ms / 1000).then_some(roles.first()?)
     }
 
     /// Trusts `iss` as `issuer` says, or with `None`, no longer, under a revision of at least `least`.
-    pub(super) fn set(&mut self, least: u64, iss: &str, issuer: Option<Issuer>) {
+    pub(super) fn set(&mut self, least: u64, iss: &str, issuer: Option<Issuer>, now_ms: u64) {
         let roles = self.get(iss).map(|it| it.roles.clone()).unwrap_or_default();
         if roles.len() == 1 && issuer.as_ref().is_none_or(|it| it.roles.len() != 1) {
-            self.put(least, Self::subject(iss, ""), Some(Issuer { roles, ..Issuer::default() }));
+            let former = Issuer { roles, added_ms: now_ms, ..Issuer::default() };
+            self.put(least, Self::subject(iss, ""), Some(former));
         }
         self.put(least, iss.to_owned(), issuer);
     }
@@ -120,6 +123,7 @@ mod tests {
             0,
             "login",
             audience.map(|it| Issuer { audience: it.into(), ..Issuer::default() }),
+            0,
         );
         issuers
     }
@@ -133,5 +137,20 @@ mod tests {
         let all = [added, changed, removed, again];
         assert_eq!(Issuers::join_all(&all).get("login").unwrap().audience, "again");
         laws::check(&all).unwrap();
+    }
+
+    #[test]
+    fn a_former_role_is_not_for_tokens_from_after_a_second_role_or_a_removal() {
+        let of = |roles: &str| {
+            Some(Issuer { roles: roles.split(' ').map(Into::into).collect(), ..Issuer::default() })
+        };
+        for change in [of("phone staff"), None] {
+            let mut issuers = Issuers::default();
+            issuers.set(0, "login", of("staff"), 1_000);
+            issuers.set(0, "login", change, 5_500);
+            issuers.set(0, "login", of("phone staff tester"), 9_000);
+            let roles = [None, Some(5), Some(6)].map(|it| issuers.former_default_role("login", it));
+            assert_eq!(roles, [Some("staff"), Some("staff"), None]);
+        }
     }
 }

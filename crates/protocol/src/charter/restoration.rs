@@ -52,9 +52,9 @@ impl Charter {
     }
 
     /// Trusts `iss` as `issuer` says, or with `None`, no longer. That outranks every change from before
-    /// the last restore, in the same way.
-    pub fn set_issuer(&mut self, iss: &str, issuer: Option<Issuer>) {
-        self.issuers.set(self.restoration, iss, issuer);
+    /// the last restore, in the same way. `now_ms` counts from 1970.
+    pub fn set_issuer(&mut self, iss: &str, issuer: Option<Issuer>, now_ms: u64) {
+        self.issuers.set(self.restoration, iss, issuer, now_ms);
     }
 }
 
@@ -121,7 +121,7 @@ mod tests {
     #[test]
     fn an_issuers_removal_outlasts_a_restore_and_one_after_it_outranks_all_before() {
         let with = |mut charter: Charter, changes: &[bool]| {
-            changes.iter().for_each(|it| charter.set_issuer("login", it.then(Issuer::default)));
+            changes.iter().for_each(|it| charter.set_issuer("login", it.then(Issuer::default), 0));
             endorsed(charter)
         };
         let is_trusted = |own: &Charter, other: &Charter| {

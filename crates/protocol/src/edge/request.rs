@@ -152,7 +152,7 @@ impl Stamp {
     /// The most bytes that the edits of one request may encode to, if they travel in a stamp or a batch.
     pub const EDIT_BYTES_MAX: usize = 8 << 20;
     /// The same for other edits, which travel in pieces.
-    pub(crate) const PLAIN_EDIT_BYTES_MAX: usize = 16 << 20;
+    pub const PLAIN_EDIT_BYTES_MAX: usize = 16 << 20;
     /// Abandoned stamps leave gaps in the set of edits, which must not make later stamps too long to commit.
     pub(crate) const SEEN_BYTES_MAX: usize = 512 << 10;
 
