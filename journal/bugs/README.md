@@ -80,6 +80,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`rotate --finish` reported success while the old key was still good](finish-did-nothing.md)
 - [Two of a new cluster's three edges could not retire the third](first-edge-has-no-vote.md)
 - [Open: a keeper that is catching up is sent a page of batches that it has](first-page-sent-again.md)
+- [Four fixes to the operator's tools went too far](fixes-to-the-tools-went-too-far.md)
 - [A follower stopped every commit of the primary](follower-became-the-synchronous-standby.md)
 - [The follower copied other rows than PostgreSQL had](follower-copied-other-rows-than-postgresql-had.md)
 - [The follower forgot its last writes, and compared at a cut-off edge](follower-forgot-its-last-writes.md)
@@ -134,6 +135,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A lone edge did not get over a start on a full disk](lone-edge-on-a-full-disk.md)
 - [Lone edge on a new port cannot be backed up](lone-edge-on-a-new-port-cannot-be-backed-up.md)
 - [Adds that passed a lost total during the search for it were called safe](lost-totals-that-still-hide-adds.md)
+- [Two fixes judge too coarsely](margins-and-doubts-were-too-coarse.md)
 - [Memory beyond the budgets](memory-beyond-the-budgets.md)
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
 - [Misread SQL passed the check under another spelling](misread-sql-was-found-by-its-spelling.md)

@@ -6,10 +6,10 @@
 
 **Cause.** A write was safe only with all the edits that it rests on. After a start from a checkpoint, those are all earlier ones, of any key.
 
-**Fix.** Once the write shows, and has all its effect, it waits only for those of them that the edge has.
+**A fix that was undone.** Once the write showed, and had all its effect, it waited only for those of them that the edge had. An independent check found that a delete was then called safe while every edge kept the row. A stamp does not list a deleted key that had no row when it was prepared, so that key was never looked at. To stay "saved" is the lesser harm.
 
-**Wrong guesses.** To excuse every lost edit would call a delete safe though the older row is back, and an update whose row is gone. Those stay saved.
+**Left to try.** Have a stamp list every deleted key, and say that its list is whole. Excuse lost edits only for such stamps.
 
-**Tests.** `stamp-from-before-a-restore-is-never-safe`, and `a_stamp_becomes_safe_without_lost_edits_if_no_older_row_is_back`.
+**Wrong guesses.** That a stamp names every key that it writes.
 
-**Cost.** A look at each written key, when a stamp is committed at an edge that lacks what it rests on.
+**Tests.** `stamp-from-before-a-restore-is-never-safe` is expected to fail. `retried-delete-is-called-safe-after-one-lost-disk` and `delete-is-called-safe-though-its-row-is-back` guard against that fix.

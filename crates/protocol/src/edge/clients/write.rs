@@ -309,15 +309,6 @@ impl OpenWrite {
         }
         let edit = stamp.edit.as_ref().map(|bytes| state.edits.decode(bytes)).transpose()?;
         let updates = stamp.batch.as_deref().map(Batch::updates).transpose()?.unwrap_or_default();
-        // It shows without some earlier edits only once they are known to be lost, and those never become safe.
-        if let Some((edit, bytes)) = edit.as_ref().zip(stamp.edit.as_ref())
-            && stamp.order == Order::Free
-            && !edit.seen().is_empty()
-            && !state.edits.seen().covers(&stamp.rests_on)
-            && state.edits.has_full_effect(edit, bytes)
-        {
-            stamp.rests_on = stamp.rests_on.intersection(state.edits.seen());
-        }
         let with_earlier = |edit: &Catalog| DotSet::join_all([edit.seen(), &stamp.rests_on]);
         let dots = edit.as_ref().map(with_earlier).unwrap_or_default();
         let own_dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();

@@ -33,7 +33,7 @@ use deferred::Deferred;
 pub(super) use deferred::DeferredStamp;
 use driftwood_flow::{App, Author, Catalog, Edit, Key, LargeJoin, RelationId, Replica};
 use driftwood_lattice::{DotSet, Lattice};
-use encoding::{Removed, decode_catalog, listed_removals, with_removals};
+use encoding::{Removed, decode_catalog, with_removals};
 use fetching::Source;
 use log::{EditLog, Origin};
 use lone::LoneEdits;
@@ -285,29 +285,6 @@ impl Edits {
             }
             None => self.show(edit, &bytes, io.disk),
         }
-    }
-
-    /// Whether `edit`, whose encoding is `bytes`, has been merged and has all its effect, whatever earlier
-    /// edits are lost: each row that it updates has come, and no other row stands under a key that it writes.
-    pub fn has_full_effect(&self, edit: &Catalog, bytes: &[u8]) -> bool {
-        let catalog = self.latest.catalog();
-        let are_rows_unrivalled = |id| {
-            let (table, changes) = (catalog.table(id), edit.table(id));
-            let mut rows = changes.incarnations().map(|(row, _)| row).chain(changes.awaited());
-            rows.all(|row| match table.incarnation(row) {
-                Some(live) => table.rivals(row, live.row()).next().is_none(),
-                None => self.seen().contains(row),
-            })
-        };
-        let is_cleared = |Removed { table, key, .. }: &Removed| {
-            catalog.table(*table).get(key).all(|(row, _)| edit.seen().contains(row))
-        };
-        self.seen().covers(edit.seen())
-            && self.vocabulary.relations().all(|(id, _)| are_rows_unrivalled(id))
-            && match listed_removals(bytes) {
-                Some(removed) => removed.iter().all(is_cleared),
-                None => self.seen().covers(&edit.predecessors()),
-            }
     }
 
     fn show(&mut self, edit: Catalog, bytes: &[u8], disk: &mut dyn Storage) {
