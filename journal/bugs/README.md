@@ -90,6 +90,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A phone panicked after a day had closed](forgotten-view-panics-after-a-day-closes.md)
 - [A forked child wrote to its parent's folder, or unlocked it by exiting](forked-child-shares-the-folder.md)
 - [Two bodies under one stamp left a total that hid later counts](forked-stamp.md)
+- [A token that was never good wrote as its issuer's first role](former-role-for-a-later-token.md)
 - [Open: five limits that turned out to be bugs](found-by-reading.md)
 - [An empty or old disk passed for current, on a word that was meant for another disk](founding-used-twice.md)
 - [After a seal or a restore, any token could leave marks without limit](free-writers.md)
@@ -134,7 +135,9 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [On a busy machine the load tool let no phone leave between two stops](load-skips-every-step.md)
 - [A lone edge did not get over a start on a full disk](lone-edge-on-a-full-disk.md)
 - [Lone edge on a new port cannot be backed up](lone-edge-on-a-new-port-cannot-be-backed-up.md)
+- [A long default used up an edge's memory](long-default-exhausted-memory.md)
 - [Adds that passed a lost total during the search for it were called safe](lost-totals-that-still-hide-adds.md)
+- [Open: many joins that were applied before their rows use up an edge's memory](many-views-before-their-rows.md)
 - [Two fixes judge too coarsely](margins-and-doubts-were-too-coarse.md)
 - [Memory beyond the budgets](memory-beyond-the-budgets.md)
 - [A `MERGE MIN` column that was `NULL` never took a value](merge-min-null.md)
@@ -164,6 +167,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A `PN_COUNTER` stopped counting in silence](pn-counter-stops.md)
 - [A power cut in a large write was called damage](power-cut-called-damage.md)
 - [After a power cut, edges waited for one that had died long before](power-cut-with-witnesses-in-memory.md)
+- [Prepares that awaited a token held up other writes](prepares-held-room-while-they-waited.md)
 - [A wiped keeper lost a second on every other page of its backlog](question-overtakes-an-acknowledgement.md)
 - [Readers learned of rows and counts that were not theirs](readers-learned-of-other-rows.md)
 - [A write that had counted was answered as if it had not](refusal-of-a-write-that-counted.md)
@@ -175,6 +179,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A phone was told "current" without counts that its edge had called safe](resent-batch-holds-back-a-safe-one.md)
 - [A stamp that was sent again was free, whatever keys were under it](resent-stamp.md)
 - [A phone could be reset while a retired edge still held what it had been shown](reset-without-a-retired-edge.md)
+- [A full edge forgot a revocation when it restarted](restarted-full-edge-forgot-a-revocation.md)
 - [`restore --all` dropped a batch that lay behind a gap](restore-dropped-a-batch-behind-a-gap.md)
 - [`restore` dropped edits and batches that its backup had](restore-dropped-edits.md)
 - [What a restore had undone came back](restore-fenced-nothing-off.md)
