@@ -65,7 +65,13 @@ impl World {
     /// The level of key 0 that `edge` sends to a new phone.
     pub(super) fn sent_level(&mut self, edge: EdgeId, tally: &str) -> Result<u64> {
         let (level, is_current) = self.send_level(edge, tally)?;
-        // An edge that has just started is current only once it has found its peers silent.
+        assert!(is_current, "its sync was not current");
+        Ok(level)
+    }
+
+    /// The same of an edge that may have just started, and is current only once it has found its peers silent.
+    pub(super) fn sent_level_after_start(&mut self, edge: EdgeId, tally: &str) -> Result<u64> {
+        let (level, is_current) = self.send_level(edge, tally)?;
         let left_ms = (self.node(edge).troubled_until + 2500).saturating_sub(self.now);
         if !is_current && left_ms > 0 {
             self.run_for(left_ms)?;
@@ -128,7 +134,10 @@ fn an_edge_that_restarts_cut_off_sends_all_that_was_safe_and_no_more() -> Result
     let tallies = ["impressions", "shown", "liked"];
     for _ in 0..2 {
         for (tally, (read, sent)) in tallies.into_iter().zip([(7, 3), (1, 1), (2, 1)]) {
-            assert_eq!((world.read_level(A, tally)?, world.sent_level(A, tally)?), (read, sent));
+            assert_eq!(
+                (world.read_level(A, tally)?, world.sent_level_after_start(A, tally)?),
+                (read, sent)
+            );
         }
         world.kill(A);
         world.run_for(1000)?;
@@ -256,7 +265,7 @@ fn a_lone_count_is_withheld_after_its_ledger_is_sealed_and_its_edge_restarts() -
     world.kill(A);
     world.run_for(1000)?;
     assert_eq!(world.read_level(A, "impressions")?, 11);
-    assert!(world.sent_level(A, "impressions")? <= 1);
+    assert!(world.sent_level_after_start(A, "impressions")? <= 1);
     Ok(())
 }
 

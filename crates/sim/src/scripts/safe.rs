@@ -226,7 +226,8 @@ fn a_cut_off_edge_shows_the_stamps_that_it_has_saved_and_sends_them_to_nobody() 
         }
         world.kill(D);
         world.run_for(1000)?;
-        let levels = (world.read_level(D, "impressions")?, world.sent_level(D, "impressions")?);
+        let levels =
+            (world.read_level(D, "impressions")?, world.sent_level_after_start(D, "impressions")?);
         assert_eq!(levels, (1130, 1100));
         // Its totals could get out now, but its batches cannot.
         world.network.drops_batches = true;
