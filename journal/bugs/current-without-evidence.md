@@ -23,7 +23,7 @@ Two faults of a full disk were mended with it. The next core inherited what a fa
 A slow start is in `device/currency.rs`. The simulator judges every edge that is current, after every turn, against its mates (`sim/src/currency.rs`): by their edits, and in a cluster of one ledger by their counts.
 With "no evidence" planted as a yes, that fails 1 history of 150. It missed a hello that is believed before its edits come, so a test of its own guards that.
 
-**Options.** Equal digests alone would need no new field, but under steady writes two edges may never have the same. That is all that a hello of an earlier release can prove, so a mixed cluster under heavy edits is current less often.
+**Options.** Equal digests alone would need no new field, but under steady writes two edges may never have the same. A hello of an earlier release has no more, and [needs other evidence](never-current-beside-the-last-release.md).
 A hello with all its sender's dots grows with every abandoned stamp.
 
 **Cost.** About ten bytes in a hello, and the dots of the last two rounds' edits. An edge that starts beside a dead member is not current for 2.4 s, and its syncs wait up to 1.5 s for that. In a cluster of several ledgers, any start takes a round.

@@ -12,6 +12,7 @@ pub const COMMITS: [&str; 2] = ["2c0f1acd", "b61d631c"];
 /// The fault cases that run one.
 pub const CASES: &[&str] = &[
     "backup-after-an-upgrade-is-called-damaged",
+    "edge-beside-the-last-release-is-never-current",
     "late-machine-of-the-last-release-evicts-a-live-edge",
     "old-folder-cannot-drop-a-set-on-a-full-disk",
     "old-folders-download-still-takes-the-room-of-writes",
