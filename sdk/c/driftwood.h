@@ -257,7 +257,7 @@ enum DriftwoodResult driftwood_undelivered(const struct DriftwoodDevice *device,
                                            uint64_t after,
                                            struct DriftwoodRows *rows);
 
-// Lets go of a write that is refused or waiting. It is never sent again.
+// Lets go of a refused or waiting write, which is never sent again, or of all that are in doubt.
 enum DriftwoodResult driftwood_discard(const struct DriftwoodDevice *device, uint64_t write);
 
 // The rows of `name`, in order. With a null `query`, all of them.

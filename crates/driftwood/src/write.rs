@@ -68,6 +68,11 @@ impl Device {
         self.state().transact(Commit::WhenThereIsRoom, |core, disk| core.undelivered(disk, after))
     }
 
+    /// A write that stands for all that are [in doubt](crate::Stage::InDoubt), until they are [discarded](Self::discard).
+    pub fn open_doubt(&self) -> Result<Option<WriteId>, Error> {
+        Ok(self.state().core()?.open_doubt())
+    }
+
     /// Lets go of writes that are refused or waiting, in one commit. They are never sent again, and their
     /// stage is `Refused`. A write that is [in doubt](crate::Stage::InDoubt) stands for all of those: they
     /// keep their stage, and syncs can be safe again. It stops with an error at any other write.

@@ -81,10 +81,13 @@ impl Device {
     /// `write`, `reason`, `operation`, `variable`, `number`, and `key1` onwards. Empty if there are no more.
     #[uniffi::method(default(after = 0))]
     pub fn undelivered(&self, after: u64) -> Result<Rows> {
-        Ok(Rows::of_undelivered(&self.device.undelivered(WriteId(after))?))
+        let writes = self.device.undelivered(WriteId(after))?;
+        let last = writes.last().map_or(u64::MAX, |it| it.write.0);
+        let doubt = self.device.open_doubt()?.filter(|it| after < it.0 && it.0 <= last);
+        Ok(Rows::of_undelivered(&writes, doubt))
     }
 
-    /// Lets go of a write that is refused or waiting. It is never sent again.
+    /// Lets go of a refused or waiting write, which is never sent again, or of all that are in doubt.
     pub fn discard(&self, write: u64) -> Result<()> {
         Ok(self.device.discard(&[WriteId(write)])?)
     }

@@ -1,6 +1,6 @@
 //! Values, rows and writes, as they cross to another language.
 
-use driftwood::{Date, Key, Row, TallyOp, Timestamp, Undelivered, flow::ParseValueError};
+use driftwood::{Date, Key, Row, TallyOp, Timestamp, Undelivered, WriteId, flow::ParseValueError};
 
 use crate::error::{DriftwoodError, Result};
 
@@ -72,8 +72,9 @@ impl Rows {
         Self { columns: columns.to_vec(), values: values.collect() }
     }
 
-    /// A key that is shorter than the longest is filled up with nulls.
-    pub(crate) fn of_undelivered(writes: &[Undelivered]) -> Self {
+    /// A key that is shorter than the longest is filled up with nulls. The row of `doubt` has no
+    /// operation, since the device may no longer have that write.
+    pub(crate) fn of_undelivered(writes: &[Undelivered], doubt: Option<WriteId>) -> Self {
         let key_len = writes.iter().map(|write| write.key.len()).max().unwrap_or(0);
         let columns = ["write", "reason", "operation", "variable", "number"].map(String::from);
         let columns = columns.into_iter().chain((1..=key_len).map(|place| format!("key{place}")));
@@ -84,7 +85,14 @@ impl Rows {
             row.extend((0..key_len).map(|place| key.get(place).map_or(Value::Null, Value::from)));
             row
         };
-        Self { columns: columns.collect(), values: writes.iter().map(row).collect() }
+        let mut values = Vec::from_iter(writes.iter().map(row));
+        if let Some(WriteId(write)) = doubt {
+            let mut row = vec![Value::Integer(write.cast_signed())];
+            row.extend(["in_doubt", "", ""].map(|text| Value::Text(text.into())));
+            row.extend((0..=key_len).map(|_| Value::Null));
+            values.insert(writes.partition_point(|it| it.write.0 < write), row);
+        }
+        Self { columns: columns.collect(), values }
     }
 }
 

@@ -103,7 +103,7 @@ class Device:
         return from_rows(self._native.undelivered(after))
 
     def discard(self, write: int) -> None:
-        """Lets go of a write that is refused or waiting. It is never sent again."""
+        """Lets go of a refused or waiting write, which is never sent again, or of all that are in doubt."""
         self._native.discard(write)
 
     def rows(self, name, key=(), *, after=None, limit=None):

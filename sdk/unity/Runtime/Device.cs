@@ -96,7 +96,7 @@ namespace Driftwood
             return Marshalling.Take(ref rows);
         }
 
-        /// <summary>Lets go of a write that is refused or waiting. It is never sent again.</summary>
+        /// <summary>Lets go of a refused or waiting write, which is never sent again, or of all that are in doubt.</summary>
         public void Discard(long write) => Check(driftwood_discard(device, (ulong)write));
 
         /// <summary>The rows that start with the key and follow the row, in order. A limit of zero is none.</summary>

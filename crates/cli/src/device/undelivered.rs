@@ -39,22 +39,12 @@ pub fn discard(device: &Device, mut writes: Vec<u64>) -> Result<Answer> {
     if writes.is_empty() {
         let refused = all(device)?.into_iter().filter(|it| it.reason == Holdup::Refused);
         writes.extend(refused.map(|it| it.write.0));
-        writes.extend(last_in_doubt(device)?);
+        writes.extend(device.open_doubt()?.map(|write| write.0));
     }
     writes.dedup();
     device.discard(&Vec::from_iter(writes.iter().copied().map(WriteId)))?;
     let text = format!("Discarded {}.", counted(writes.len(), "write"));
     Ok(Answer::of_change(text, json!({ "discarded": writes.len() })))
-}
-
-fn last_in_doubt(device: &Device) -> Result<Option<u64>> {
-    let status = device.status()?;
-    for write in (1..=status.saved).rev().take_while(|_| status.in_doubt > 0) {
-        if device.stage(WriteId(write))? == driftwood::Stage::InDoubt {
-            return Ok(Some(write));
-        }
-    }
-    Ok(None)
 }
 
 fn all(device: &Device) -> Result<Vec<Undelivered>> {

@@ -16,8 +16,8 @@ pub enum DeviceError {
     /// A policy on the tally does not let the token write this key.
     #[error("a policy on `{0}` does not let this token write that key; check the token's claims")]
     AgainstPolicy(String),
-    /// Only a write that edges have declined can be discarded.
-    #[error("this write is neither refused nor waiting, so it cannot be discarded")]
+    /// Only a write that edges have declined, or that is in doubt, can be discarded.
+    #[error("this write is neither refused nor waiting nor in doubt, so it cannot be discarded")]
     NotDeclined,
     /// The role may not read the relation.
     #[error("this role may not read `{0}`; use another token, or GRANT SELECT in the SQL file")]

@@ -314,6 +314,15 @@ impl Outbox {
         self.doubts.last().is_some_and(|(after, last)| after == last)
     }
 
+    /// A write that stands for those. It is never one that waits, and is refused only if all are.
+    pub fn open_doubt(&self) -> Option<WriteId> {
+        let doubts = self.doubts.iter().map(|&(after, last)| Run { after, last });
+        let doubts = Runs::from_iter(doubts).without(self.gaps.waiting().iter());
+        let last = |runs: &Runs| runs.iter().last().map(|run| WriteId(run.last));
+        let write = last(&doubts.without(self.gaps.refused().iter())).or(last(&doubts));
+        write.filter(|_| self.has_open_doubts())
+    }
+
     /// The writes that are in doubt now stay so, but keep no sync from being safe.
     pub fn discard_doubts(&mut self) {
         self.doubts.pop_if(|(after, last)| after == last);

@@ -78,6 +78,11 @@ impl Device {
         Ok(found)
     }
 
+    /// A write that stands for all that are in doubt, until they are discarded.
+    pub fn open_doubt(&self) -> Option<WriteId> {
+        self.record.outbox.open_doubt()
+    }
+
     /// Lets go of a write that is refused or waiting. It is never sent again. Given one that is in
     /// doubt, it lets go of all those.
     pub fn discard(&mut self, disk: &mut dyn Storage, write: WriteId) -> Result<(), DeviceError> {
@@ -93,6 +98,9 @@ impl Device {
                 self.losses.epoch = None;
                 self.losses.save(disk);
                 self.record.outdate_plans();
+            }
+            Holdup::Refused if self.open_doubt() == Some(write) => {
+                self.record.outbox.discard_doubts()
             }
             Holdup::Refused => {}
         }

@@ -164,7 +164,7 @@ pub extern "C" fn driftwood_undelivered(
     })
 }
 
-/// Lets go of a write that is refused or waiting. It is never sent again.
+/// Lets go of a refused or waiting write, which is never sent again, or of all that are in doubt.
 #[unsafe(no_mangle)]
 pub extern "C" fn driftwood_discard(device: Option<&Device>, write: u64) -> DriftwoodResult {
     call(|| given(device)?.discard(write))

@@ -63,7 +63,7 @@ class Device private constructor(private val native: NativeDevice) : AutoCloseab
     /** The first writes after the number [after] that are not safe, one row for each operation. */
     suspend fun undelivered(after: Long = 0): List<Row> = onDisk { undelivered(after.toULong()).toRows() }
 
-    /** Lets go of a write that is refused or waiting. It is never sent again. */
+    /** Lets go of a refused or waiting write, which is never sent again, or of all that are in doubt. */
     suspend fun discard(write: Long) = onDisk { discard(write.toULong()) }
 
     /** The rows that start with [key] and follow the row [after], in order. */
