@@ -13,15 +13,16 @@ An independent check of the edges found both, and recorded histories met the sec
 
 An edit that follows counts is given out only in an answer, which has all the sender's totals, and which tells the receiver to do the same.
 An enclosed edit in order rests on its own dots. So it is stored at once, but shows only when it has been fetched in turn, or a roll call has found that no edge has it.
+If the token only lists edits, it [rests on those instead](write-in-order-showed-by-half.md).
 An edge of `2c0f1acd` obeys both, but passes such an edit on without totals.
 
 `scripts/order.rs` watches twelve edges in each millisecond.
 
 ## Cost
 
-An edit whose token has counts takes one more round trip at each hop, and a comparison of totals. An edge asks a peer for that at most 20 times a second, and about once a second in a storm. These are bounds, not measurements.
+An edit whose token has counts takes one more round trip at each hop, and a comparison of totals. An edge asks a peer for that at most 20 times a second, and about once a second in a storm. These are bounds. [Measured](writes-in-order-sent-whole-buckets.md), it first cost far more than we thought.
 
 ## What is left
 
 A later *add* can still show before what its token stands for: `known_issue_an_add_in_order_overtakes_an_edit`. Totals do not say whose they are, so every total that counts it would have to wait for the token, on every link. We have not tried that.
-A device that relays an edit across a partition brings no counts with it.
+A device that relays an edit across a partition [brings no counts with it](phone-carried-an-edit-past-its-token.md).

@@ -564,7 +564,10 @@ pub(super) fn answer(
             ledgers.show_all(tree);
             ledgers.give_evidence(tree);
             answer.proofs = ledgers.proofs_for(from);
-            answer.totals = tree.differences(&ask.totals);
+            answer.totals = match answer.after_counts.is_empty() {
+                true => tree.differences(&ask.totals),
+                false => tree.recent_differences(&ask.totals),
+            };
             answer.bounds = Bounds::beyond_tree(ledgers, tree);
             answer.ledgers = ledgers.answer(from, &ask.ledgers, tree, io);
             if ask.carried_from.is_some() {

@@ -160,8 +160,7 @@ impl Stamp {
     /// [reached](Request::Reach).
     #[must_use]
     pub fn after(self, token: &ReadToken) -> Self {
-        let order = if token.has_counts() { Order::AfterCounts } else { Order::AfterEdits };
-        Self { order, ..self }
+        Self { order: Order::after(token), ..self }
     }
 
     /// The stamp as bytes, whose length depends neither on totals nor on the lengths in a set.

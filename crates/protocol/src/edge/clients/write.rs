@@ -23,7 +23,7 @@ use crate::{
     edge::{
         Io, State,
         durability::{is_awaited, would_recover},
-        edits::{Order, entwine},
+        edits::{Order, enclose, entwine},
         identity::Identity,
         links::{Links, Written},
         message::Message,
@@ -321,6 +321,10 @@ impl OpenWrite {
                 Some(batch) => entwine(batch, &bytes, &stamp.rests_on),
                 None => bytes,
             };
+            // Any edge can tell that it has listed edits, so it need not wait for this one, which may die.
+            if let (Some(batch), Order::AfterListed(earlier)) = (&mut stamp.batch, &stamp.order) {
+                batch.edits = enclose(&bytes, &DotSet::join_all([&**earlier, &stamp.rests_on]));
+            }
             if stamp.order == Order::AfterCounts {
                 state.edits.after_counts.note(&own_dots, io.disk);
             }

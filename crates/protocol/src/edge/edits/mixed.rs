@@ -30,7 +30,7 @@ pub(in crate::edge) fn entwine(batch: &mut Batch, edit: &[u8], rests_on: &DotSet
 }
 
 /// A batch's [`edits`](Batch::edits), for one `edit`. Several are simply concatenated.
-fn enclose(edit: &[u8], rests_on: &DotSet) -> Bytes {
+pub(in crate::edge) fn enclose(edit: &[u8], rests_on: &DotSet) -> Bytes {
     stored::encode(&(edit, rests_on))
 }
 

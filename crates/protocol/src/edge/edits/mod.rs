@@ -37,7 +37,7 @@ use encoding::{Removed, decode_catalog, with_removals};
 use fetching::Source;
 use log::{EditLog, Origin};
 use lone::LoneEdits;
-pub(super) use mixed::entwine;
+pub(super) use mixed::{enclose, entwine};
 use news::News;
 use order::AfterCounts;
 pub(crate) use order::Order;

@@ -9,17 +9,34 @@
 
 use driftwood_lattice::{DotRun, DotSet, Lattice};
 
-use crate::{OpenError, Storage, storage::Space, stored};
+use crate::{OpenError, ReadToken, Storage, storage::Space, stored};
 
 /// What a write must not overtake.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Order {
     #[default]
     Free,
+    /// These edits, which are all that the token stands for.
+    AfterListed(Box<DotSet>),
     /// The edits that its edge has.
     AfterEdits,
     /// Those, and its totals.
     AfterCounts,
+}
+
+impl Order {
+    /// A batch carries a token's dots up to this many runs.
+    const LISTED_RUNS_MAX: usize = 2048;
+
+    pub fn after(token: &ReadToken) -> Self {
+        if token.has_counts() {
+            Self::AfterCounts
+        } else if token.more.edits.is_some() || token.seen.runs().len() > Self::LISTED_RUNS_MAX {
+            Self::AfterEdits
+        } else {
+            Self::AfterListed(token.seen.clone().into())
+        }
+    }
 }
 
 /// The edits that follow counts. Each author's earlier ones are taken to do so too, which keeps the set short.

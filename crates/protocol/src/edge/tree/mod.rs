@@ -333,8 +333,21 @@ impl Tree {
 
     /// What an edge that described itself so may lack.
     pub fn differences(&mut self, described: &[(Node, Buckets)]) -> Vec<(Node, Entries)> {
+        self.differences_by(described, Totals::unlike)
+    }
+
+    /// The same, but shorter for an edge that is only a few writes behind.
+    pub fn recent_differences(&mut self, described: &[(Node, Buckets)]) -> Vec<(Node, Entries)> {
+        self.differences_by(described, Totals::risen_above)
+    }
+
+    fn differences_by(
+        &mut self,
+        described: &[(Node, Buckets)],
+        compare: fn(&mut Totals, &Buckets, &mut Cells) -> Entries,
+    ) -> Vec<(Node, Entries)> {
         let differences = described.iter().map(|(node, theirs)| match self.places.get(node) {
-            Some(&place) => (*node, self.nodes[place].unlike(theirs, &mut self.cells)),
+            Some(&place) => (*node, compare(&mut self.nodes[place], theirs, &mut self.cells)),
             None => (*node, self.remembered(*node)),
         });
         differences.filter(|(_, entries)| !entries.is_empty()).collect()

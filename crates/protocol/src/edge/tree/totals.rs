@@ -1,5 +1,7 @@
 //! One node's vector of totals, with its digests and the times of its changes.
 
+use std::collections::VecDeque;
+
 use super::{Cells, ClosedSlots, Entries, Slot, Vector, vector::Counts};
 use crate::cell::mix;
 
@@ -20,6 +22,8 @@ pub(super) struct Totals {
     digests: Option<(Buckets, u64)>,
     /// The rises that `digests` does not have yet.
     undigested: Vec<Rise>,
+    /// The last rises that `digests` has, without a gap, the oldest first.
+    digested: VecDeque<Rise>,
 }
 
 struct Rise {
@@ -30,6 +34,8 @@ struct Rise {
 
 /// With more rises than this, the digests are worked out afresh.
 const UNDIGESTED_MAX: usize = 4096;
+/// A peer that is behind by more rises than this is sent whole buckets.
+const DIGESTED_MAX: usize = UNDIGESTED_MAX;
 
 /// Digests of a vector's parts, with which two edges find where they differ.
 #[derive(Clone, Debug)]
@@ -156,8 +162,17 @@ impl Totals {
         self.digests.get_or_insert_with(|| {
             let rises = std::mem::take(&mut self.undigested);
             let sums = match old {
-                Some((buckets, _)) => buckets.after(&rises, cells).0,
-                None => Buckets::of_all(&self.values, cells).0,
+                Some((buckets, _)) => {
+                    let sums = buckets.after(&rises, cells).0;
+                    let excess = (self.digested.len() + rises.len()).saturating_sub(DIGESTED_MAX);
+                    self.digested.drain(..excess);
+                    self.digested.extend(rises);
+                    sums
+                }
+                None => {
+                    self.digested = VecDeque::new();
+                    Buckets::of_all(&self.values, cells).0
+                }
             };
             let all = sums.iter().fold(0, |all, &sum| mix(all, sum));
             (Buckets(sums), all)
@@ -174,6 +189,27 @@ impl Totals {
         let slots = 0..cells.len() as Slot;
         let is_sent =
             Vec::from_iter(slots.map(|slot| differs[Buckets::of(cells.fingerprint(slot))]));
+        cells.entries(|slot| u64::from(is_sent[slot as usize]) * self.values.get(slot))
+    }
+
+    /// The same. But where their digest is one that this bucket had lately, only what has risen since.
+    pub fn risen_above(&mut self, theirs: &Buckets, cells: &mut Cells) -> Entries {
+        let mut past = self.digests(cells).0.clone();
+        if past.0 == theirs.0 {
+            return Entries::default();
+        }
+        let differs = |past: &Buckets, slot| {
+            let at = Buckets::of(cells.fingerprint(slot));
+            theirs.0.get(at) != Some(&past.0[at])
+        };
+        let mut is_sent = vec![false; cells.len()];
+        for &Rise { slot, before, after } in self.digested.iter().rev() {
+            if differs(&past, slot) {
+                past = past.after(&[Rise { slot, before: after, after: before }], cells);
+                is_sent[slot as usize] = true;
+            }
+        }
+        is_sent.iter_mut().zip(0..).for_each(|(is_sent, slot)| *is_sent |= differs(&past, slot));
         cells.entries(|slot| u64::from(is_sent[slot as usize]) * self.values.get(slot))
     }
 }
@@ -198,6 +234,25 @@ mod tests {
             let mut fresh = Totals::default();
             fresh.raise(followed.values.iter(), 1, |_, _, _| {});
             assert_eq!(followed.digests(&cells).1, fresh.digests(&cells).1, "after {count} rises");
+        }
+    }
+
+    #[test]
+    fn a_peer_is_sent_what_has_risen_or_else_whole_buckets() {
+        let app = App::from_sql("CREATE TABLE c (k INT PRIMARY KEY, n COUNTER);").unwrap();
+        let (tally, mut cells) = (app.find("c").unwrap(), Cells::new(app.into(), 0));
+        (0..9000)
+            .for_each(|key| _ = cells.slot_of(Cell { tally, lane: Lane::Up, key: key.into() }));
+        let mut totals = Totals::default();
+        totals.raise((0..9000).map(|slot| (slot, 1)), 1, |_, _, _| {});
+        let theirs = totals.digests(&cells).0.clone();
+        let steps = [(0, 0), (3, 3), (300, 300), (200, 300), (4000, 9000), (5000, 9000)];
+        for ((count, sent), total) in steps.into_iter().zip(2..) {
+            totals.raise((0..count).map(|slot| (slot, total)), 1, |_, _, _| {});
+            let entries = totals.risen_above(&theirs, &mut cells);
+            let slots = Vec::from_iter(cells.resolve(&entries).filter(|it| it.1 > 0));
+            assert_eq!(slots.iter().filter(|it| it.0 < count).count(), count as usize);
+            assert!(slots.len() <= sent && 2 * slots.len() >= sent, "after {count} rises");
         }
     }
 }
