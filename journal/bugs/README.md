@@ -144,6 +144,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Misread SQL passed the check under another spelling](misread-sql-was-found-by-its-spelling.md)
 - [A lost disk took only part of a write with edits and adds](mixed-write-in-part.md)
 - [Some reads did not reach their token first](names-were-looked-up-before-the-token.md)
+- [Under steady edits, an edge beside the last release was never current](never-current-beside-the-last-release.md)
 - [A new edge took writes that the cluster forbade](new-edge-had-no-rules.md)
 - [New edge lacks a good seal key](new-edge-lacks-a-good-seal-key.md)
 - [Capped ads came back while a phone took a new SQL file](new-limits-met-old-counts.md)
@@ -160,6 +161,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [One slow edge stopped the lists of all the others](one-slow-edge.md)
 - [Damage to a page's header hid rows from a running replica](page-header-hides-rows.md)
 - [Pages missed rows, repeated them, or never ended](pages-noted-their-place-by-whole-rows.md)
+- [A phone carries an edit past its token](phone-carried-an-edit-past-its-token.md)
 - [A phone with a right clock went back days](phone-goes-back-days.md)
 - [A phone never tried an address that had once retired](phone-shunned-a-retired-address.md)
 - [A phone took an older SQL file for the cluster's last word](phone-took-an-older-file-for-the-last.md)
@@ -268,6 +270,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A total that had outlived its batches hid adds that were called safe](total-without-its-batches.md)
 - [A total without its shares hid a side's own adds](total-without-its-shares.md)
 - [What two keepers had folded hid later adds](totals-of-a-pair-hid-adds.md)
+- [Two writers leave a third edge seconds behind](two-writers-leave-a-third-edge-behind.md)
 - [Undone file returns with its edge](undone-file-returns-with-its-edge.md)
 - [A restore that was thrown away still did harm, and old machines missed a real one](unused-restore-harmed-the-live-cluster.md)
 - [A restore that was never used stopped the live cluster](unused-restore.md)
@@ -288,6 +291,10 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An edge that went back to its former data folder was vouched for](witness-of-a-former-folder.md)
 - [A witness without room emptied a phone, doubled a write, or locked the folder](witness-without-room.md)
 - [A write that reached into a damaged page counted in part](write-across-a-damaged-page.md)
+- [A game could not name the write that it had to discard](write-in-doubt-had-no-name.md)
+- [A write in order showed by half while its edge was dead](write-in-order-showed-by-half.md)
+- [A write in order spreads a bound that hides adds](write-in-order-spread-a-bound.md)
 - [A phone keeps its lost adds to a tally that it may only write](write-only-tally-keeps-lost-adds.md)
+- [Writes in order sent totals that had not changed](writes-in-order-sent-whole-buckets.md)
 - [A write in order showed without the one before](writes-overtook-their-tokens.md)
 - [A bad sector at the start of the log lost writes without a word](zeroed-log-header.md)
