@@ -10,4 +10,4 @@
 
 **Tests.** `one-fast-clock-posts-a-webhook-days-early`, `refused-events-hold-up-the-good-ones`.
 
-**Cost.** Events of a dated view wait some seconds at midnight, and for as long as a sender cannot reach a majority after it. A receiver that refuses everything gets up to five requests a second from each sender.
+**Cost.** Events of a dated view wait some seconds at midnight. At first they also waited while a sender could not reach a majority, which [lost events](webhooks-stopped-at-midnight-without-a-majority.md). A receiver that refuses everything gets up to five requests a second from each sender.

@@ -24,6 +24,8 @@ pub const CASES: &[&str] = &[
     "spare-exporter-is-denied-the-new-table",
     "status-shows-one-build-for-two-releases",
     "upgrade-serves-a-damaged-log-as-whole",
+    "upgraded-exporter-breaks-the-backup",
+    "upgraded-follower-ends-at-the-exporters-tables",
 ];
 
 /// An archive, or a shallow clone, lacks them.

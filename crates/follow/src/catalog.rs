@@ -2,6 +2,7 @@
 //! this is read again with every snapshot.
 
 use anyhow::{Context, Result, ensure};
+use driftwood_client::api::{RelationKind, Schema};
 use driftwood_postgres::Connection;
 use postgres::{Row, Statement};
 use postgres_protocol::escape::escape_identifier;
@@ -69,17 +70,21 @@ impl Source {
 /// Reads one publication's tables.
 pub struct Catalog {
     publication: String,
+    /// The names of the cluster's tables.
+    targets: Vec<String>,
     query: Statement,
 }
 
 impl Catalog {
-    pub fn new(database: &mut Connection, publication: &str) -> Result<Self> {
+    pub fn new(database: &mut Connection, publication: &str, schema: &Schema) -> Result<Self> {
+        let tables = schema.relations.iter().filter(|it| it.kind == RelationKind::Table);
+        let targets = tables.map(|it| it.name.clone()).collect();
         let query = database.prepare(include_str!("catalog.sql"))?;
-        Ok(Self { publication: publication.into(), query })
+        Ok(Self { publication: publication.into(), targets, query })
     }
 
     pub fn read(&self, database: &mut Connection) -> Result<Vec<Published>> {
-        let tables = database.query(&self.query, &[&self.publication])?;
+        let tables = database.query(&self.query, &[&self.publication, &self.targets])?;
         for table in &tables {
             ensure!(
                 !table.get::<_, bool>("has_unlogged_part"),

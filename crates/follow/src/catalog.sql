@@ -73,4 +73,9 @@ LATERAL (
     WHERE a.attrelid = c.oid AND a.attname = ANY (t.attnames)
 ) columns
 WHERE p.pubname = $1 AND NOT (t.schemaname = 'driftwood' AND t.tablename IN ('followers', 'follower_writes'))
+    -- An export in the follower's schema cannot be taken out of a publication of all tables.
+    AND NOT (
+        p.puballtables AND t.schemaname = 'driftwood' AND t.tablename::text <> ALL ($2::text[])
+        AND EXISTS (SELECT FROM pg_class e WHERE e.relnamespace = n.oid AND e.relname = 'driftwood_export')
+    )
 ORDER BY t.tablename, t.schemaname

@@ -1,7 +1,7 @@
 //! Followed tables that were dropped or renamed. A migration that puts a new table under such a name
 //! has taken it out of the publication, perhaps by mistake, so the cluster is not current while one stands.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use driftwood_postgres::Connection;
@@ -9,13 +9,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{catalog::Source, lease::Lease};
 
-/// By the tables' names.
-pub struct Dropped(BTreeMap<String, Place>);
+pub struct Dropped(Vec<Noted>);
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Place {
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Noted {
+    name: String,
     schema: String,
     oid: u32,
+    columns: Vec<String>,
 }
 
 impl Dropped {
@@ -26,37 +27,46 @@ impl Dropped {
         lease: &mut Lease,
     ) -> Result<Self> {
         let noted = lease.noted_tables()?.map(|json| serde_json::from_str(&json)).transpose();
-        let noted: BTreeMap<String, Place> =
+        let noted: BTreeSet<Noted> =
             noted.context("the follower's note of its tables is damaged")?.unwrap_or_default();
-        let place =
-            |it: &Source| (it.name.clone(), Place { schema: it.schema.clone(), oid: it.oid });
-        let (mut all, mut dropped) =
-            (BTreeMap::from_iter(published.iter().map(place)), BTreeMap::new());
-        for (name, place) in noted.iter().filter(|(name, _)| !all.contains_key(*name)) {
+        let mut dropped = Vec::new();
+        for table in &noted {
+            let is_published =
+                published.iter().any(|it| it.name == table.name && it.schema == table.schema);
             // One that still stands was taken out of the publication on purpose.
-            if oid_of(&place.schema, name, database)? != Some(place.oid) {
-                dropped.insert(name.clone(), place.clone());
+            if !is_published && table.successor(database)? != Some(table.oid) {
+                dropped.push(table.clone());
             }
         }
-        all.extend(dropped.clone());
+        let all = BTreeSet::from_iter(published.iter().map(Noted::of).chain(dropped.clone()));
         if all != noted {
             lease.note_tables(&serde_json::to_string(&all)?)?;
         }
         Ok(Self(dropped))
     }
 
-    /// The names that belong to a table again.
+    /// The names of those that have a successor.
     pub fn replaced(&self, database: &mut Connection) -> Result<Vec<String>> {
         let mut names = Vec::new();
-        for (name, place) in &self.0 {
-            names.extend(oid_of(&place.schema, name, database)?.map(|_| name.clone()));
+        for table in &self.0 {
+            names.extend(table.successor(database)?.map(|_| table.name.clone()));
         }
         Ok(names)
     }
 }
 
-fn oid_of(schema: &str, name: &str, database: &mut Connection) -> Result<Option<u32>> {
-    let query = "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-        WHERE n.nspname = $1 AND c.relname = $2 AND c.relkind IN ('r', 'p')";
-    Ok(database.query_opt(query, &[&schema, &name])?.map(|row| row.get(0)))
+impl Noted {
+    fn of(source: &Source) -> Self {
+        let columns = source.columns.iter().map(|it| it.name.clone()).collect();
+        Self { name: source.name.clone(), schema: source.schema.clone(), oid: source.oid, columns }
+    }
+
+    /// The table that has its name now. Another that has none of its columns is unrelated.
+    fn successor(&self, database: &mut Connection) -> Result<Option<u32>> {
+        let query = "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+            WHERE n.nspname = $1 AND c.relname = $2 AND c.relkind IN ('r', 'p') AND (c.oid = $3 OR EXISTS (
+                SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY ($4::text[])))";
+        let Self { name, schema, oid, columns } = self;
+        Ok(database.query_opt(query, &[schema, name, oid, columns])?.map(|row| row.get(0)))
+    }
 }

@@ -35,6 +35,8 @@ use serde::Serialize;
 use crate::{lease::Lease, rota::Rota, session::Session, table::Misfit, writer::Writer};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// For how long a scan may at first give no row, if the takeover time is shorter.
+const SCAN_PATIENCE_MIN: Duration = Duration::from_secs(30);
 
 /// What to follow, and how.
 pub struct Follower {
@@ -97,6 +99,11 @@ pub struct Progress {
 #[error("{0}")]
 struct Interruption(&'static str);
 
+/// The scan may hang, so a spare gets its chance. It may also be slow, so the next waits twice as long.
+#[derive(Debug, thiserror::Error)]
+#[error("a scan of a table has given no row for a long time")]
+struct Stalled;
+
 impl Follower {
     /// Follows until something needs an operator. For each session, `cluster` gives new clients that each
     /// start at another edge.
@@ -114,12 +121,15 @@ impl Follower {
         // A spare tells of a bad profile at once, and not only when it is needed.
         cluster()?;
         let (started_at, mut rota) = (Instant::now(), Rota::default());
+        let first_patience = self.takeover.max(SCAN_PATIENCE_MIN);
+        let mut patience = first_patience;
         loop {
             let mut has_followed = false;
-            let Err(error) = self.run_session(&cluster, &mut rota, started_at, &mut |event| {
-                has_followed |= matches!(event, Event::Following(_));
-                tell(event);
-            });
+            let Err(error) =
+                self.run_session(&cluster, &mut rota, started_at, patience, &mut |event| {
+                    has_followed |= matches!(event, Event::Following(_));
+                    tell(event);
+                });
             // A session's view of either schema may be out of date, so only a new one gives up. And an
             // edge that is cut off may lack the SQL file that fits.
             let may_fit_elsewhere = error.is::<Misfit>() && rota.has_untried();
@@ -127,6 +137,11 @@ impl Follower {
                 return Err(error);
             }
             tell(Event::Retrying { cause: format!("{error:#}") });
+            if error.is::<Stalled>() {
+                patience = patience.saturating_mul(2);
+            } else if has_followed {
+                patience = first_patience;
+            }
             if has_followed {
                 rota = Rota::default();
             } else if !may_fit_elsewhere {
@@ -140,6 +155,7 @@ impl Follower {
         cluster: &dyn Fn() -> Result<Vec<Client>>,
         rota: &mut Rota,
         started_at: Instant,
+        scan_patience: Duration,
         tell: &mut dyn FnMut(Event),
     ) -> Result<Infallible> {
         let mut has_seen_work = false;
@@ -155,12 +171,13 @@ impl Follower {
         }
         // Only now, since the token may have been renewed while this follower stood by.
         let client = rota.choose(cluster()?);
-        Session::open(self, Writer::resume(client, cluster, lease)?)?.run(tell)
+        Session::open(self, Writer::resume(client, cluster, lease)?, scan_patience)?.run(tell)
     }
 }
 
 fn is_transient(error: &anyhow::Error) -> bool {
     driftwood_postgres::is_transient(error)
+        || error.is::<Stalled>()
         || error.chain().any(|cause| {
             cause.is::<Interruption>() || cause.downcast_ref().is_some_and(writer::is_transient)
         })

@@ -5,14 +5,15 @@ use std::{
     collections::HashMap,
     hash::{BuildHasher, RandomState},
     rc::Rc,
+    time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use driftwood_client::api::{JsonRow, Operation};
 use driftwood_postgres::Connection;
 use serde_json::Value as Json;
 
-use crate::{changes::Scope, table::Table, writer::Writer};
+use crate::{Stalled, changes::Scope, table::Table, writer::Writer};
 
 /// It counts an operation as done once the writer has it, so it must be dropped if a write fails.
 pub struct Mirror {
@@ -59,16 +60,26 @@ impl Mirror {
     }
 
     /// Makes the rows within `scope` equal to those of the snapshot that `database` has open.
+    /// Fails if no row comes within `patience`.
     pub fn compare(
         &mut self,
         scope: &Scope,
         database: &mut Connection,
         writer: &mut Writer,
+        patience: Duration,
     ) -> Result<()> {
         self.comparison += 1;
         let table = self.table.clone();
+        let mut silent_since = None;
         table.select(database, scope, |row| {
-            let Some(row) = row else { return writer.lease.renew() };
+            let Some(row) = row else {
+                ensure!(
+                    silent_since.get_or_insert_with(Instant::now).elapsed() < patience,
+                    Stalled
+                );
+                return writer.lease.renew();
+            };
+            silent_since = None;
             let texts = Vec::from_iter((0..row.len()).map(|place| row.get(place)));
             if let Some(operation) = self.put(table.values(&texts)?) {
                 writer.push(operation)?;

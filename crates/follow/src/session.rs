@@ -41,6 +41,7 @@ const RESHAPED: Interruption = Interruption("the publication or its tables have 
 pub struct Session<'a> {
     follower: &'a Follower,
     reader: Connection,
+    scan_patience: Duration,
     catalog: Catalog,
     stream: Stream,
     changes: Changes,
@@ -60,20 +61,25 @@ struct Followed {
 
 impl<'a> Session<'a> {
     /// Checks that every table fits, and reads what the cluster has of each.
-    pub fn open(follower: &'a Follower, mut writer: Writer) -> Result<Self> {
+    pub fn open(
+        follower: &'a Follower,
+        mut writer: Writer,
+        scan_patience: Duration,
+    ) -> Result<Self> {
         let schema = writer.schema()?;
         let mut reader = follower.database.connect()?;
         reader.batch_execute(&format!("{TEXT_FORMS}; {READER_SETTINGS}"))?;
-        let catalog = Catalog::new(&mut reader, &follower.publication)?;
+        let catalog = Catalog::new(&mut reader, &follower.publication, &schema)?;
         let sources = Vec::from_iter(catalog.read(&mut reader)?.into_iter().map(|it| it.source));
         // Once more, since a follower may have stood by for long. Any later change ends the session.
         check_server(&mut reader, &follower.publication)?;
+        // First, so that even a table that does not fit can be given up by publishing it for a while.
+        let dropped = Dropped::find(&sources, &mut reader, &mut writer.lease)?;
         if let Some([one, other]) = sources.windows(2).find(|it| it[0].name == it[1].name) {
             bail!("table {} is published from both {} and {}", one.name, one.schema, other.schema);
         }
         let fitted = sources.iter().cloned().map(|source| Table::fit(source, &schema));
         let fitted = fitted.collect::<Result<Vec<_>>>()?;
-        let dropped = Dropped::find(&sources, &mut reader, &mut writer.lease)?;
         let changes = Changes::new(fitted.iter());
         let stream = Stream::open(&follower.database, &follower.publication)?;
         let load = |it| Ok(Followed { mirror: Mirror::load(it, &mut writer)?, revision: None });
@@ -82,6 +88,7 @@ impl<'a> Session<'a> {
         Ok(Self {
             follower,
             reader,
+            scan_patience,
             catalog,
             stream,
             changes,
@@ -143,7 +150,12 @@ impl<'a> Session<'a> {
                 false => Some(&Scope::Whole),
             };
             if let Some(scope) = scope {
-                table.mirror.compare(scope, &mut self.reader, &mut self.writer)?;
+                table.mirror.compare(
+                    scope,
+                    &mut self.reader,
+                    &mut self.writer,
+                    self.scan_patience,
+                )?;
             }
             table.revision = has_stream.then_some(published.revision);
         }

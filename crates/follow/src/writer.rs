@@ -25,6 +25,8 @@ use crate::{
 /// A round up to this size is one write. It holds 5,000 rows and 2 MB of PostgreSQL's, though a changed
 /// key takes two operations, and JSON repeats the columns' names. An edge takes 16 MB.
 const WHOLE: Size = Size { operations: 10_000, bytes: 15 << 20 };
+/// Nor does such a round have more text than this in its values, with each key twice, and bytes as base64.
+const WHOLE_TEXT_BYTES: usize = 6 << 20;
 /// A larger round shows in parts anyway, so it is written in these.
 const PART: Size = Size { operations: 5000, bytes: 2 << 20 };
 
@@ -47,6 +49,8 @@ pub struct Writer {
     sizes_bytes: Vec<usize>,
     batch_bytes: usize,
     batch_max: Size,
+    /// The size of the strings among this round's values.
+    text_bytes: usize,
 }
 
 impl Writer {
@@ -101,6 +105,7 @@ impl Writer {
             sizes_bytes,
             batch_bytes,
             batch_max,
+            text_bytes: 0,
         })
     }
 
@@ -136,6 +141,10 @@ impl Writer {
             Operation::Delete { .. } => self.progress.deleted += 1,
             _ => self.progress.written += 1,
         }
+        self.text_bytes += text_bytes(&operation);
+        if self.text_bytes > WHOLE_TEXT_BYTES {
+            self.batch_max = PART;
+        }
         self.batch.push(operation);
         self.sizes_bytes.push(size_bytes);
         self.batch_bytes += size_bytes;
@@ -150,9 +159,10 @@ impl Writer {
 
     /// Ends a round. Returns once all that was pushed is safe.
     pub fn flush(&mut self) -> Result<()> {
-        let batch = mem::take(&mut self.batch);
+        let (batch, is_large) = (mem::take(&mut self.batch), self.batch_bytes > PART.bytes);
+        self.text_bytes = 0;
         (self.sizes_bytes, self.batch_bytes, self.batch_max) = (Vec::new(), 0, WHOLE);
-        if batch.is_empty() { Ok(()) } else { self.write(&batch) }
+        if batch.is_empty() { Ok(()) } else { self.write(&batch, is_large) }
     }
 
     fn write_part(&mut self) -> Result<()> {
@@ -164,17 +174,18 @@ impl Writer {
         let count = fitting.count().max(1);
         self.batch_bytes -= self.sizes_bytes.drain(..count).sum::<usize>();
         let part = Vec::from_iter(self.batch.drain(..count));
-        self.write(&part)
+        self.write(&part, false)
     }
 
-    fn write(&mut self, operations: &[Operation]) -> Result<()> {
-        let stamp = match self.client.prepare_in_order(operations.into()) {
+    fn write(&mut self, operations: &[Operation], is_large: bool) -> Result<()> {
+        let prepare = |client: &mut Client| Ok(client.prepare_in_order(operations.into()));
+        let stamp = match self.send(is_large, prepare)? {
             Ok(stamp) => stamp,
             // Only the edge knows how long the stamp would be.
             Err(Error::Refused { code: ErrorCode::TooLarge, .. }) if operations.len() > 1 => {
                 return operations
                     .chunks(operations.len().div_ceil(2))
-                    .try_for_each(|half| self.write(half));
+                    .try_for_each(|half| self.write(half, is_large));
             }
             Err(error) => return Err(self.locate(&error, operations).unwrap_or(error.into())),
         };
@@ -183,7 +194,17 @@ impl Writer {
         let write = LoggedWrite { number: self.next_number, read_token, stamp };
         self.lease.log(&write)?;
         self.next_number += 1;
-        commit(&mut self.client, write.stamp)
+        self.send(is_large, |client| commit(client, write.stamp))
+    }
+
+    /// On a slow link, a write that is larger than a part may take longer than the lease lasts.
+    fn send<T: Send>(
+        &mut self,
+        is_large: bool,
+        request: impl FnOnce(&mut Client) -> Result<T> + Send,
+    ) -> Result<T> {
+        let client = &mut self.client;
+        if is_large { self.lease.hold_during(|| request(client)) } else { request(client) }
     }
 
     /// Turns the edge's `ops[3]: …` into the table and key of that operation.
@@ -199,6 +220,16 @@ impl Writer {
         };
         let key = Vec::from_iter(key.iter().map(Json::to_string)).join(", ");
         Some(anyhow!("table {}, key ({key}) does not fit: {cause}", operation.variable()))
+    }
+}
+
+fn text_bytes(operation: &Operation) -> usize {
+    let size = |value: &Json| value.as_str().map_or(0, str::len);
+    match operation {
+        Operation::Insert { row, .. } => row.values().map(size).sum(),
+        Operation::Update { key, set, .. } => key.iter().chain(set.values()).map(size).sum(),
+        Operation::Delete { key, .. } => key.iter().map(size).sum(),
+        _ => 0,
     }
 }
 

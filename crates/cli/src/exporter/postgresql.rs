@@ -51,14 +51,16 @@ impl Postgresql {
     pub fn new(url: &str) -> Result<Self> {
         Ok(Self { database: driftwood_postgres::Database::from_url(url)?, client: None })
     }
-}
 
-impl Database for Postgresql {
-    fn transact(&mut self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
+    fn attempt(
+        &mut self,
+        settings: &str,
+        work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>,
+    ) -> Result<()> {
         let is_new = self.client.is_none();
         // The connection is kept only if all goes well.
         let mut client = self.client.take().map_or_else(|| self.database.connect(), Ok)?;
-        client.batch_execute(&[BEGINNING, KEEP_SCHEMA].concat())?;
+        client.batch_execute(&[BEGINNING, KEEP_SCHEMA, ";", settings].concat())?;
         if is_new {
             client.batch_execute(OWN_TABLES)?;
             client.batch_execute(&add_table("driftwood_export_commits", history::CREATE_TABLE))?;
@@ -68,6 +70,18 @@ impl Database for Postgresql {
         client.batch_execute("COMMIT")?;
         self.client = Some(client);
         Ok(())
+    }
+}
+
+impl Database for Postgresql {
+    fn transact(&mut self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
+        match self.attempt("", work) {
+            // A deferred constraint refuses the whole commit. Checked at once, it shows which rows it means.
+            Err(error) if refused::as_refusal(&error).is_some() => {
+                self.attempt("SET CONSTRAINTS ALL IMMEDIATE", work)
+            }
+            outcome => outcome,
+        }
     }
 
     fn is_transient(&self, error: &anyhow::Error) -> bool {

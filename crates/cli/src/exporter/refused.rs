@@ -6,13 +6,14 @@
 use anyhow::Result;
 use driftwood_flow::Relation;
 use driftwood_postgres::Connection;
-use postgres::{Statement, types::ToSql};
+use postgres::{Statement, error::DbError, types::ToSql};
 
 use super::sql;
 
 pub const TABLE: &str = "driftwood_export_refused";
+/// Rows are numbered under the exporters' lock. A sequence would need grants of its own, even for a backup.
 pub const CREATE_TABLE: &str = "CREATE TABLE driftwood_export_refused (
-    number BIGINT GENERATED ALWAYS AS IDENTITY, tally TEXT, cells TEXT NOT NULL, cause TEXT NOT NULL,
+    number BIGINT, tally TEXT, cells TEXT NOT NULL, cause TEXT NOT NULL,
     PRIMARY KEY (tally, number))";
 
 /// How many of a tally's rows one transaction tries again. Each may take a few round trips.
@@ -50,6 +51,12 @@ pub fn count(database: &mut Connection) -> Result<u64> {
     Ok(row.try_get::<_, i64>(0)?.cast_unsigned())
 }
 
+/// PostgreSQL's error, if one row can have caused it.
+pub fn as_refusal(error: &anyhow::Error) -> Option<&DbError> {
+    let refusal = error.downcast_ref().and_then(postgres::Error::as_db_error);
+    refusal.filter(|it| ROW_STATES.iter().any(|class| it.code().code().starts_with(class)))
+}
+
 fn bisect(
     database: &mut Connection,
     tally: &Relation,
@@ -63,15 +70,13 @@ fn bisect(
     let Err(error) = database.execute(upsert, &columns) else {
         return database.batch_execute("RELEASE merging");
     };
-    let refusal = error.downcast_ref().and_then(postgres::Error::as_db_error);
-    let Some(refusal) =
-        refusal.filter(|it| ROW_STATES.iter().any(|class| it.code().code().starts_with(class)))
-    else {
-        return Err(error);
-    };
+    let Some(refusal) = as_refusal(&error) else { return Err(error) };
     database.batch_execute("ROLLBACK TO merging; RELEASE merging")?;
     if let [row] = rows {
-        let keep = format!("INSERT INTO {TABLE} (tally, cells, cause) VALUES ($1, $2, $3)");
+        let keep = format!(
+            "INSERT INTO {TABLE} (number, tally, cells, cause)
+            SELECT coalesce(max(number), 0) + 1, $1::text, $2::text, $3::text FROM {TABLE} WHERE tally = $1"
+        );
         return database
             .execute(&keep, &[&tally.name, &ascii_json(row)?, &refusal.message()])
             .map(drop);

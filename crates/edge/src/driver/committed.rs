@@ -31,6 +31,10 @@ impl Committed<'_> {
         self.edge.repairs_await()
     }
 
+    pub fn is_date_outvoted(&self) -> bool {
+        self.edge.is_date_outvoted()
+    }
+
     pub fn status(&self) -> Status {
         self.edge.status(self.now)
     }

@@ -3,9 +3,10 @@
 use std::{
     convert::Infallible,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
 };
 
-use driftwood_flow::{App, Calendar, Claims, Date, RelationId, Row};
+use driftwood_flow::{App, Claims, Date, RelationId, Row};
 use driftwood_protocol::device::DeviceError;
 use tokio::time::sleep;
 
@@ -20,6 +21,8 @@ use crate::{
 const ROWS_MAX: u64 = 500_000;
 /// For one transaction, so that deliveries and offers get their turns at the queue.
 const ROWS_AT_ONCE: usize = 2000;
+/// At midnight even a right clock is outvoted, until the old votes are renewed or lapse.
+const OUTVOTED_MAX: Duration = Duration::from_secs(30);
 
 /// What takes the queue to now.
 struct Look {
@@ -27,8 +30,10 @@ struct Look {
     cursor: Cursor,
     app: Arc<App>,
     view: RelationId,
-    /// Empty, unless the view depends on the date.
-    calendar: Calendar,
+    /// This edge's date, if the view depends on the date.
+    today: Option<Date>,
+    /// Whether most edges say that this date has not come.
+    is_early: bool,
 }
 
 enum Changes {
@@ -51,13 +56,13 @@ pub(crate) fn find_view(app: &App, name: &str) -> Result<RelationId, Failure> {
 
 pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, QueueError> {
     let mut cursor = None;
-    // The latest date that this edge has shown since `cursor`, ahead of the agreed one.
-    let mut unagreed: Option<Date> = None;
+    // The latest date that this edge has shown since `cursor` while it was outvoted, and since when.
+    let mut early: Option<(Option<Date>, Instant)> = None;
     loop {
         let name = hook.webhook.view.clone();
         let look = move |committed: &mut Committed| look(committed, &name, cursor);
         let is_news = move |it: &Result<Look, _>| {
-            !it.as_ref().is_ok_and(|it| Some(it.cursor) == cursor && unagreed.is_none())
+            !it.as_ref().is_ok_and(|it| Some(it.cursor) == cursor && early.is_none())
         };
         // After a failure it reads instead, since clients may have taken every place to wait in.
         let found = match hook.is_watching.load(Relaxed) {
@@ -67,14 +72,20 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
         hook.is_watching.store(found.is_ok(), Relaxed);
         match found {
             // This edge's clock may be wrong, and an event cannot be taken back.
-            Ok(Look { calendar, .. }) if calendar.today > calendar.agreed => {
-                unagreed = calendar.today.max(unagreed);
+            Ok(Look { today, is_early: true, .. }) => {
+                let (date, since) = early.get_or_insert((today, Instant::now()));
+                *date = today.max(*date);
+                if since.elapsed() > OUTVOTED_MAX {
+                    hook.set_blocked(Some("this edge's date is ahead of most edges'".into()));
+                }
                 sleep(PAUSE).await;
             }
             // It was wrong, so the steps since the cursor have rows whose day has not come.
-            Ok(look) if unagreed > look.calendar.agreed => (cursor, unagreed) = (None, None),
+            Ok(look) if early.is_some_and(|(date, _)| date > look.today) => {
+                (cursor, early) = (None, None);
+            }
             Ok(look) => {
-                unagreed = None;
+                early = None;
                 cursor = Some(look.cursor);
                 if record(hook, look).await? {
                     hook.set_blocked(None);
@@ -110,12 +121,13 @@ fn look(committed: &mut Committed, name: &str, cursor: Option<Cursor>) -> Result
         let message = format!("{name} has more than {ROWS_MAX} rows");
         return Err(Failure::new(ErrorCode::TooLarge, message));
     }
-    let calendar = Some(committed.replica().calendar()).filter(|_| app.follows_calendar(view));
-    let calendar = calendar.unwrap_or_default();
-    // Nothing is recorded until the date is agreed, so no snapshot is needed.
-    let steps = steps.or_else(|| (calendar.today > calendar.agreed).then(Vec::new));
+    let today = committed.replica().calendar().today.filter(|_| app.follows_calendar(view));
+    // Silence is no reason to wait: this may be the only sender left, and steps are only in memory.
+    let is_early = today.is_some() && committed.is_date_outvoted();
+    // Nothing is recorded then, so no snapshot is needed.
+    let steps = steps.or_else(|| is_early.then(Vec::new));
     let changes = steps.map_or_else(|| Changes::Snapshot(rows.iter().collect()), Changes::Steps);
-    Ok(Look { changes, cursor: head, app, view, calendar })
+    Ok(Look { changes, cursor: head, app, view, today, is_early })
 }
 
 /// Says whether the queue had room for every new row.

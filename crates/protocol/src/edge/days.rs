@@ -105,6 +105,14 @@ impl Edge {
         self.show_date();
     }
 
+    /// Whether a majority of all the edges have just voted for an earlier date than its own clock gives.
+    pub fn is_date_outvoted(&self) -> bool {
+        let (Clocks { own, votes }, layout) = (&self.clocks, &self.charter().layout);
+        let is_earlier = |edge: &EdgeId| votes.get(edge).is_some_and(|it| Some(it.date) < *own);
+        *own > self.charter().date
+            && 2 * layout.edges().filter(is_earlier).count() > layout.edges().count()
+    }
+
     fn show_date(&mut self) {
         let agreed = self.charter().date;
         self.state.is_date_confirmed = self.clocks.confirm(self.identity.seat, self.charter());
