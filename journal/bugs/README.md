@@ -60,6 +60,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Doubt reached beyond the last add that a lost total hides](doubt-beyond-the-hidden.md)
 - [`ledger doubts` listed a write that its phone was not told of, and was right](doubts-beyond-the-phones.md)
 - [An unfinished download took the room of writes](download-took-the-room-of-writes.md)
+- [A full edge that is drained frees no room](drained-full-edge-frees-no-room.md)
 - [A view that took a dropped one's name broke old games](dropped-views-name.md)
 - [An edge on its earlier folder undid a restore](earlier-folder-undid-a-restore.md)
 - [`backup` could succeed with no snapshot at all](empty-backup.md)
@@ -84,7 +85,9 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A follower stopped every commit of the primary](follower-became-the-synchronous-standby.md)
 - [The follower copied other rows than PostgreSQL had](follower-copied-other-rows-than-postgresql-had.md)
 - [The follower forgot its last writes, and compared at a cut-off edge](follower-forgot-its-last-writes.md)
+- [The follower kept its lease too briefly, or too long](follower-kept-its-lease-too-briefly-or-too-long.md)
 - [A follower missed commits at its start](follower-missed-commits-at-its-start.md)
+- [The follower mistook which tables were its own](follower-mistook-which-tables-were-its-own.md)
 - [The follower split a transaction within its limits](follower-split-a-small-transaction.md)
 - [A follower kept an old key, and an old composite value](follower-trusted-the-root-table.md)
 - [A phone panicked after a day had closed](forgotten-view-panics-after-a-day-closes.md)
@@ -137,6 +140,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Lone edge on a new port cannot be backed up](lone-edge-on-a-new-port-cannot-be-backed-up.md)
 - [A long default used up an edge's memory](long-default-exhausted-memory.md)
 - [Adds that passed a lost total during the search for it were called safe](lost-totals-that-still-hide-adds.md)
+- [Many refused rows hold up the export](many-refused-rows-hold-up-the-export.md)
 - [Open: many joins that were applied before their rows use up an edge's memory](many-views-before-their-rows.md)
 - [Two fixes judge too coarsely](margins-and-doubts-were-too-coarse.md)
 - [Memory beyond the budgets](memory-beyond-the-budgets.md)
@@ -174,6 +178,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Readers learned of rows and counts that were not theirs](readers-learned-of-other-rows.md)
 - [A write that had counted was answered as if it had not](refusal-of-a-write-that-counted.md)
 - [A refused or abandoned command acted later](refused-commands-acted-later.md)
+- [The table of refused rows broke backups, and missed deferred constraints](refused-rows-broke-backups-and-missed-deferred-constraints.md)
 - [One write that a new role might not make held up all later ones](refused-write-blocks-later-ones.md)
 - [An edge that had taken many edits alone froze when it rejoined](rejoining-with-many-edits.md)
 - [Repairs and new edges waited where nothing forced them to](repairs-waited-for-nothing.md)
@@ -283,6 +288,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A late batch took a total past the barrier](late-batch-passed-the-barrier.md)
 - [Webhook events came days early, or waited behind refused ones](webhook-events-came-early-or-late.md)
 - [`retire`, `replace` and a rollback dropped a webhook's waiting events](webhook-queues-were-not-counted-as-data.md)
+- [Webhooks stopped at midnight without a majority](webhooks-stopped-at-midnight-without-a-majority.md)
 - [One `why` could use up an edge's memory](why-memory.md)
 - [Why stated a false total](why-summed-part-of-a-group.md)
 - [One update of a wide row stopped its edge for half a minute](wide-update.md)
