@@ -215,3 +215,16 @@ class Site(Cluster):
 
 
 NFT = shutil.which("nft", path=os.environ["PATH"] + ":/usr/sbin")
+
+
+def miss_a_seal_key(c, is_missed):
+    """Edge 0 comes back alone after a finished rotation: with its key from before that, if `is_missed`."""
+    path = c.machine(0) / "cluster/edges/0/seal.key"
+    old = path.read_bytes()
+    c.run("rotate", "seal-key", check=True)
+    c.run("rotate", "seal-key", "--finish", check=True)
+    c.kill(*c.edges)
+    if is_missed:
+        path.write_bytes(old)
+    c.serve(0)
+    assert until(lambda: c.get(0, "/v1/status")), "edge 0 did not start"

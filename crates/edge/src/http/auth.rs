@@ -21,8 +21,11 @@ use crate::{
 };
 
 /// The routes by which an operator sees that an edge lacks the seal key, and gives it one. The export
-/// is among them, since a retired edge is given no new key, and must still be drained.
-const ROUTES_WITHOUT_SEAL: [&str; 9] = [
+/// is among them, since a retired edge is given no new key, and must still be drained. So are a
+/// device's, since without the key it is only given no edits to carry.
+const ROUTES_WITHOUT_SEAL: [&str; 11] = [
+    super::device::SYNC_ROUTE,
+    "/v1/edges",
     "/v1/export",
     "/v1/whoami",
     "/v1/status",
