@@ -91,7 +91,7 @@ It missed one, which a review of the fix for 1 found by reading. No story had lo
 When the network heals they are taken for disks from before the restore, and stop. A new story confirmed it in 2 runs of 2. `cluster.toml` now names the restore.
 
 Three short tests came of it: `rights.rs` and `combined.rs`, among the command's tests. Each failed when it was doctored: a right too many, an add too many, a disk too few.
-[promises.md](../docs/promises.md#what-no-check-guards) lists what only the script checked.
+[checks.md](../docs/reference/checks.md#what-no-check-guards) lists what only the script checked.
 
 **Wrong guesses.** Several runs failed by the script's own fault, and it was mended. It copied a new edge's keys before the command said to. It wrote on phones that had
 not yet heard of a seal, and expected that to count. It expected a stamp from a lost version to commit before that file was applied again, and a backup while seats moved.

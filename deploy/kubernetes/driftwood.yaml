@@ -129,12 +129,12 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: { storage: 10Gi }
-    # Never back up, snapshot, clone or restore this one: see deploy/README.md. Deleting it is safe.
+    # Never back up, snapshot, clone or restore this one: see deploy/README.md, also before you delete it.
     - metadata:
         name: witness
         labels: { velero.io/exclude-from-backup: "true" }
       spec:
         accessModes: [ReadWriteOnce]
         resources:
-          # It holds a hundred bytes. Few providers sell less.
+          # It holds little more than a copy of the SQL file. Few providers sell less.
           requests: { storage: 1Gi }

@@ -6,7 +6,6 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A request whose client had hung up counted against nobody](abandoned-requests.md)
 - [An add of 0 was called saved](add-of-nothing-called-saved.md)
 - [A lone edge that did as `grow` advised stopped answering reads](advice-of-grow.md)
-- [An edge that was away waited for a dead one](waiting-for-an-away-edge.md)
 - [Apply moved the columns of a view's key](apply-moved-a-views-key.md)
 - [A keeper on a backup from a pact never merged with its mates](backup-from-a-lost-pact.md)
 - [A backup restored to lower counts, or to half a write](backup-lacked-counts.md)
@@ -36,6 +35,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Connectors trusted a commit whose wait was cancelled](connectors-trusted-a-cancelled-wait.md)
 - [Connectors waited, or started again, for ever](connectors-waited-for-ever.md)
 - [The console showed wrong figures and verdicts, and kept a token](console-showed-wrong-figures.md)
+- [Under a total of several ledgers, adds were wrongly called safe](contested-totals.md)
 - [A phone's copies of counts and lengths did not fit on a full disk](copies-did-not-fit-on-a-full-disk.md)
 - [A clock's correction outlived a sync](correction-outlived-a-sync.md)
 - [A phone's list went back when its counts were stored with another view](counts-left-with-the-view-that-brought-them.md)
@@ -63,6 +63,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A full edge that is drained frees no room](drained-full-edge-frees-no-room.md)
 - [A view that took a dropped one's name broke old games](dropped-views-name.md)
 - [An edge on its earlier folder undid a restore](earlier-folder-undid-a-restore.md)
+- [An edge without the seal key refused phones](edge-without-the-seal-key-refused-phones.md)
 - [`backup` could succeed with no snapshot at all](empty-backup.md)
 - [Under steady load a lost total was never found, and hid every add](epochs-starved-roll-calls.md)
 - [A lone edge took any missing witness for a reboot](erased-witness-taken-for-a-reboot.md)
@@ -71,7 +72,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [The export did not notice a lost commit, and did not always wait for a standby](export-missed-a-lost-commit.md)
 - [Export misses a phone's write after a seal](export-misses-a-phones-write-after-a-seal.md)
 - [`export --once` succeeded before all was exported](export-once-ended-early.md)
-- [Export stopped by a day without a partition](export-stopped-by-a-day-without-a-partition.md)
+- [One refused row, or a full disk, stopped the export](export-stopped-by-a-day-without-a-partition.md)
 - [`export --to` took a connection string for a folder](export-took-an-address-for-a-folder.md)
 - [A failed `replace` later shut out a healthy edge](failed-replace-evicted-an-edge.md)
 - [Failures that showed once, and are not fixed](failures-seen-once.md)
@@ -114,16 +115,16 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An issuer's second role strands saved writes](issuers-second-role-strands-saved-writes.md)
 - [A large join stopped every edge, or used up its memory](join-that-grows.md)
 - [Apply missed a large join of today's rows](join-trial-had-no-date.md)
+- [Keepers misjudged a total that the count had passed, in both directions](judging-a-passed-total.md)
 - [A keeper with an empty book hid the writes around it](keeper-with-an-empty-book.md)
 - [Keepers that had counted different bodies under one stamp differed for good](keepers-with-different-bodies.md)
 - [One phone could add keys at every edge at once, and every edge kept them all](keys-at-every-edge.md)
 - [A lapsed vote closed today](lapsed-vote-closed-today.md)
 - [Large batches that add nothing were nearly free, and could fill a cut-off keeper](large-batches-that-add-nothing.md)
-- [Keepers misjudged a total that the count had passed, in both directions](judging-a-passed-total.md)
-- [Under a total of several ledgers, adds were wrongly called safe](contested-totals.md)
 - [A phone's large call counted in part](large-call-counted-in-part.md)
 - [One large row kept a whole view from phones](large-computed-row.md)
 - [A table of large rows could not be watched, and a stream's feed was never dropped](large-rows-in-streams.md)
+- [A late batch took a total past the barrier](late-batch-passed-the-barrier.md)
 - [A list was called current though an edit was held up several edges away](late-edit-called-current.md)
 - [Checks that let a wrong answer pass, or that hung](lax-checks.md)
 - [A ledger had no summary in a cluster of four](ledger-had-no-summary-among-four-edges.md)
@@ -231,6 +232,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Under a fault, a small write cost every total](small-writes-cost-every-total.md)
 - [Six small wrong answers](small-wrong-answers.md)
 - [A SQL file that only one disk had reached phones](sql-file-on-one-disk.md)
+- [An edge that was far behind answered reads as if it were not](stale-counts-at-a-slow-edge.md)
 - [A list was called current though its counts were over five seconds old](stale-lists-called-current.md)
 - [A wiped edge believed a mate's stale note, and listed a safely deleted row](stale-note-of-an-absence.md)
 - [A game that was rolled back could leave its record's second copy stale](stale-spare-after-a-rollback.md)
@@ -284,8 +286,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An updated game refused writes until it synced](updated-game-refused-writes.md)
 - [A device's folder from the last release would not have opened](version-3-folders.md)
 - [Views that grew after their file was applied could use up an edge's memory together](views-that-grow-together.md)
-- [An edge that was far behind answered reads as if it were not](stale-counts-at-a-slow-edge.md)
-- [A late batch took a total past the barrier](late-batch-passed-the-barrier.md)
+- [An edge that was away waited for a dead one](waiting-for-an-away-edge.md)
 - [Webhook events came days early, or waited behind refused ones](webhook-events-came-early-or-late.md)
 - [`retire`, `replace` and a rollback dropped a webhook's waiting events](webhook-queues-were-not-counted-as-data.md)
 - [Webhooks stopped at midnight without a majority](webhooks-stopped-at-midnight-without-a-majority.md)

@@ -60,3 +60,14 @@ This storm has five edges. So it does not show the further round trip that a car
 | A return, 99th percentile | 163 ms | 173 ms |
 
 Gossip and memory did not change.
+
+A later series, by the same method. No answer was wrong, and no sync was retried.
+
+| | `2c0f1acd` | `de3b896b`, with all but seven of the 200 fixed |
+|---|--:|--:|
+| Syncs per CPU-second | 435 (423 to 445) | 399 (338 to 440) |
+| A return, median | 23.9 ms | 24.2 ms |
+| Gossip to an edge | 72 KB/s | 82 KB/s |
+| An edge's peak memory | 150 MB | 154 MB |
+
+The host was contended in the run of 338. Gossip rose in every run.

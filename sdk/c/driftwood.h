@@ -180,7 +180,7 @@ typedef struct DriftwoodStatus {
   uint64_t writers;
   // How many of them a clone used too. Above zero, a backup has reached the witness.
   uint64_t forks;
-  // How many writes will never be safe, because their ledger lost all its disks and was sealed.
+  // How many writes will never be safe: after a seal, a clone, a restore, or under a lost total.
   uint64_t in_doubt;
   // How many writes an edge has declined for now. Later ones go on without them.
   uint64_t waiting;

@@ -30,7 +30,7 @@ pub struct ExportBacklog {
     pub updates: u64,
     /// The room that they take.
     pub bytes: u64,
-    /// The oldest has waited at least this long. It counts from the start of the edge's process at most.
+    /// The oldest has waited at least this long, across restarts too.
     pub waited_s: u64,
 }
 

@@ -94,7 +94,7 @@ pub enum Durability {
     Safe,
 }
 
-/// A write that took effect.
+/// A write that the edge has taken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WriteReply {
     /// What the write has reached. An edge that is cut off says `saved` even when asked for `safe`.

@@ -258,7 +258,7 @@ fn check_key_order<'a>(was: &Relation, now: &'a Relation) -> Result<(), Unsafe<'
     Err(Unsafe::new(now, &format!("no longer starts with the key ({})", key.join(", ")), READERS))
 }
 
-/// A device's updates are one sequence, so one that no edge would take would hold up all after it.
+/// Devices may have saved writes under the grant, which no edge would take without it.
 fn check_grant<'a>(was: &Grant, new: &'a App) -> Result<(), Unsafe<'a>> {
     if new.may_write(&was.role, was.relation).is_none() {
         let problem =

@@ -6,7 +6,7 @@
 //! the witness takes the fresh id, and only then may anything under the commit leave the replica.
 //!
 //! Invariant: if the witness vouches for a head, nothing that is missing from that head's disk has
-//! ever left a replica that descends from it at this path. Losing the witness is always safe.
+//! ever left a replica that descends from it at this path. Losing the witness loses no data.
 //!
 //! A witness on a disk must be synced, or a power cut could bring an old id back. But a *provisional*
 //! one is masked with the id of the system's boot, and so means nothing after any restart. Once one

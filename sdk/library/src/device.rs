@@ -31,7 +31,7 @@ pub struct Status {
     pub writers: u64,
     /// How many of them a clone used too. Above zero, a backup has reached the witness.
     pub forks: u64,
-    /// How many writes will never be safe, because their ledger lost all its disks and was sealed.
+    /// How many writes will never be safe: after a seal, a clone, a restore, or under a lost total.
     pub in_doubt: u64,
     /// How many writes an edge has declined for now. Later ones go on without them.
     pub waiting: u64,

@@ -101,7 +101,7 @@ pub(super) async fn status(
 
 /// Metrics for Prometheus
 ///
-/// Needs the role `operator`, or `monitor`, which may do nothing else.
+/// Needs the role `operator`, or `monitor`, which otherwise has only what every token has.
 #[utoipa::path(
     get, path = "/metrics", tag = "operate",
     responses((status = OK, description = "The metrics", content((String = "application/openmetrics-text")))),
