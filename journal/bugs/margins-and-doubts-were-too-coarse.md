@@ -6,4 +6,4 @@
 
 **`restart-forgets-that-a-bound-hides-adds`.** The overlay is stored, and its margins are not, so a restarted edge lists a capped campaign as current. It needs the tree's total stored with each bound.
 
-**`reset-leaves-forbidden-writes-waiting-for-good`.** A phone doubts its saved tokens at any reset that brings a file, even a later one. So a forbidden write is never refused, and stays in that phone's own count. The fix stands, since before it a restore could have an allowed write refused for good. It needs each saved token to name the file that was followed.
+**`reset-leaves-forbidden-writes-waiting-for-good`.** A phone doubts its saved tokens at any reset that brings a file, even a later one. So a forbidden write is never refused, and stays in that phone's own count. That one is [fixed](phone-took-an-older-file-for-the-last.md).

@@ -43,8 +43,11 @@ pub struct SavedUnder {
     /// Empty if it had the role and the claims of the request's own token.
     pub token: String,
     /// The digest of the game's SQL file. `None` if the device cannot be sure of the token, and then
-    /// nothing is refused for good.
+    /// nothing is refused for good without `files`.
     pub file: Option<u64>,
+    /// In place of `file`, if a reset has come between: the files that the device followed until then,
+    /// and the game's with the number 0. Only an edge that has them all refuses anything for good.
+    pub files: Vec<VersionId>,
     /// Whom `token` names, if the edge's shell has found its signature good. It is never sent.
     pub caller: Option<Caller>,
 }
@@ -103,6 +106,8 @@ pub struct SyncReply {
     pub relay: RelayReply,
     /// Its lists are the best that it has, but may lack what other edges took over five seconds ago.
     pub may_be_stale: bool,
+    /// Some edge is out of its reach, so the cluster may have a later SQL file.
+    pub may_lack_files: bool,
     /// A view that was asked for has outgrown its room at this edge, so its piece is empty.
     pub suspended: Option<RelationId>,
     /// Some of the device's updates may change a list, and no keeper has shown them to this edge.

@@ -57,7 +57,7 @@ fn only_a_true_earlier_token_of_the_same_subject_gets_an_upload_past_a_policy() 
     let send = |token: &str| {
         let mut request = impressions(2, 5);
         request.saved_under =
-            Some(Box::new(SavedUnder { token: token.into(), file, caller: None }));
+            Some(Box::new(SavedUnder { token: token.into(), file, ..SavedUnder::default() }));
         SyncReply::decode(&mallory.sync(&request).body).unwrap()
     };
     let expired = |cluster: &Cluster, sub, own: Value| {

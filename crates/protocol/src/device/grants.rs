@@ -1,12 +1,13 @@
 //! Which SQL file says what a device may write.
 //!
 //! The cluster's does, as the device last heard it. But a game that has been updated since may have a later
-//! one. So until its first sync it saves what either file allows. Edges decline what the cluster forbids.
+//! one. So it saves what either file allows, until an edge that reaches all the others has told it of
+//! another. Edges decline what the cluster forbids.
 
 use driftwood_flow::{App, Key, Limits, RelationId, WriteCheck};
 
 use super::{Device, Identity};
-use crate::{Storage, SyncReply, storage::Space, stored};
+use crate::{Storage, SyncReply, VersionId, storage::Space, stored};
 
 /// One file's leave to write a tally.
 pub(super) struct Grant {
@@ -33,8 +34,15 @@ impl Device {
     }
 
     /// Notes if `reply`, which has been taken in, shows that the cluster has another file than this game.
-    pub(super) fn note_file_heard(&mut self, disk: &mut dyn Storage, reply: &SyncReply) {
+    /// Its request `followed` that version.
+    pub(super) fn note_file_heard(
+        &mut self,
+        disk: &mut dyn Storage,
+        followed: VersionId,
+        reply: &SyncReply,
+    ) {
         let is_edge_behind = reply.catching_up
+            || reply.may_lack_files && followed.digest != self.app.digest()
             || reply.version.as_ref().is_some_and(|it| it.id < self.followed_id());
         let is_other = self.subscriptions.followed().digest() != self.app.digest();
         if is_other && !is_edge_behind && !std::mem::replace(&mut self.has_heard_file, true) {

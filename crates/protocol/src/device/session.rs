@@ -531,7 +531,7 @@ impl Device {
         // What has gone back must be announced, even if a later piece was bad.
         self.advance_reset(disk, &fetched)?;
         received?;
-        self.note_file_heard(disk, reply);
+        self.note_file_heard(disk, exchange.request.version, reply);
         self.is_over(disk, session, reply)
     }
 
@@ -636,7 +636,7 @@ impl Device {
         // The operator may yet apply the lost file again.
         if self.losses.is_resetting() && self.subscriptions.followed().digest() != self.app.digest()
         {
-            self.tokens.doubt(disk);
+            self.tokens.doubt(disk, self.followed_id());
         }
         let checked = self.tallies_read();
         self.subscriptions.follow(disk, file, version);

@@ -5,10 +5,12 @@
 //!
 //! Cost: one stored token for each change, until the writes under it are folded.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
 use super::{Device, DeviceError, Identity, outbox::Outbox};
-use crate::{OpenError, Run, Storage, storage::Space, stored};
+use crate::{OpenError, Run, Storage, VersionId, storage::Space, stored};
 
 /// Oldest first. Each stands for the writes up to the next.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -23,11 +25,20 @@ pub(super) struct SavedToken {
     pub text: String,
     /// The true token is not known, since an earlier release saved the writes, or the disk was damaged.
     /// Or the cluster may have lost the SQL file that allowed them.
-    /// This one may get them taken, but never refused for good.
+    /// This one may get them taken, but not refused for good.
     pub is_assumed: bool,
+    /// If only a file is in doubt: those that the device followed at each reset. A cluster that has them
+    /// all may refuse the writes. They are stored apart, and if they are lost the token stays assumed.
+    #[serde(skip)]
+    pub doubted_files: BTreeSet<VersionId>,
 }
 
 impl SavedToken {
+    /// Whether the writes were really saved under it.
+    pub fn is_known(&self) -> bool {
+        !self.is_assumed || !self.doubted_files.is_empty()
+    }
+
     /// Whether it gives the same rights as `identity`'s token.
     pub fn is_like(&self, identity: &Identity) -> bool {
         self.role == identity.role
@@ -44,6 +55,12 @@ impl SavedTokens {
     ) -> Result<Self, OpenError> {
         let stored = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
         let mut tokens: Self = stored.or(Err(OpenError::Damaged("tokens")))?.unwrap_or_default();
+        let files = disk.get(&files_key()).map(|record| stored::decode(&record)).transpose();
+        let mut files: BTreeMap<u64, _> =
+            files.or(Err(OpenError::Damaged("tokens")))?.unwrap_or_default();
+        for token in tokens.0.iter_mut().filter(|it| it.is_assumed) {
+            token.doubted_files = files.remove(&token.after).unwrap_or_default();
+        }
         // A salvaged record may be older than the tokens.
         tokens.sweep(disk, outbox);
         if tokens.0.is_empty() && outbox.holds_any(Run { after: 0, last: outbox.saved }) {
@@ -60,9 +77,12 @@ impl SavedTokens {
         }
     }
 
-    /// Has none of the writes so far refused for good.
-    pub fn doubt(&mut self, disk: &mut dyn Storage) {
-        self.0.iter_mut().for_each(|token| token.is_assumed = true);
+    /// Has the writes so far refused for good only by a cluster that has the `followed` file.
+    pub fn doubt(&mut self, disk: &mut dyn Storage, followed: VersionId) {
+        for token in self.0.iter_mut().filter(|it| it.is_known()) {
+            token.is_assumed = true;
+            token.doubted_files.insert(followed);
+        }
         self.save(disk);
     }
 
@@ -99,12 +119,17 @@ impl SavedTokens {
 
     fn push(&mut self, disk: &mut dyn Storage, identity: &Identity, after: u64, is_assumed: bool) {
         let (role, text) = (identity.role.clone(), identity.token.clone());
-        let claims_digest = identity.claims.digest();
-        self.0.push(SavedToken { after, role, claims_digest, text, is_assumed });
+        let (claims_digest, doubted_files) = (identity.claims.digest(), BTreeSet::new());
+        self.0.push(SavedToken { after, role, claims_digest, text, is_assumed, doubted_files });
         self.save(disk);
     }
 
     fn save(&self, disk: &mut dyn Storage) {
+        let doubted = self.0.iter().filter(|it| !it.doubted_files.is_empty());
+        match BTreeMap::from_iter(doubted.map(|it| (it.after, &it.doubted_files))) {
+            files if files.is_empty() => disk.delete(&files_key()),
+            files => disk.put(&files_key(), &stored::encode(&files)),
+        }
         if self.0.is_empty() {
             disk.delete(&key())
         } else {
@@ -137,4 +162,8 @@ impl Device {
 
 fn key() -> Vec<u8> {
     Space::Device.key(&[b"tokens"])
+}
+
+fn files_key() -> Vec<u8> {
+    Space::Device.key(&[b"files of tokens"])
 }

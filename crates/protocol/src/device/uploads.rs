@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Declined, LedgerId, OpenError, Receipt, Run, SavedUnder, Storage, SyncReply, SyncRequest,
-    Update, Updates, Upload, ranges::Runs,
+    Update, Updates, Upload, VersionId, ranges::Runs,
 };
 
 /// With small pieces, a request that has this many bytes of batches takes no other.
@@ -220,11 +220,14 @@ impl Device {
 
     fn saved_under(&self, token: Option<&SavedToken>) -> SavedUnder {
         let earlier = token.filter(|it| !it.is_like(&self.identity));
-        let is_known =
-            token.is_some_and(|it| !it.is_assumed) && earlier.is_none_or(|it| !it.text.is_empty());
+        let known =
+            token.filter(|it| it.is_known() && earlier.is_none_or(|it| !it.text.is_empty()));
+        let game = VersionId { number: 0, digest: self.app.digest() };
+        let doubted = known.filter(|it| it.is_assumed).map(|it| it.doubted_files.iter().copied());
         SavedUnder {
             token: earlier.map(|it| it.text.clone()).unwrap_or_default(),
-            file: is_known.then(|| self.app.digest()),
+            file: known.filter(|it| !it.is_assumed).map(|_| game.digest),
+            files: doubted.map(|files| files.chain([game]).collect()).unwrap_or_default(),
             caller: None,
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use driftwood_flow::{App, Claims, TallyOp::Add};
 use driftwood_protocol::{
-    EdgeId, LedgerId, Refusal, Request,
+    EdgeId, LedgerId, Refusal, Request, SavedUnder, VersionId,
     device::{DeviceError, Holdup, Stage, Undelivered, WriteId},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -203,6 +203,34 @@ fn a_write_waits_if_its_token_cannot_be_verified_or_the_game_has_a_later_file() 
     cluster.apply(0, looser);
     assert!(phone.sync(&mut cluster, 0).safe);
     assert_eq!([1, 2].map(|it| cluster.settled_count(it)), [2, 1]);
+}
+
+#[test]
+fn a_game_goes_by_its_own_file_too_until_an_edge_that_is_not_cut_off_has_another() {
+    let (mut cluster, mut phone) = (confined_cluster(), on_side(APP.clone(), 1));
+    cluster.cut_off.insert(2);
+    cluster.run(10_000);
+    phone.sync(&mut cluster, 2);
+    assert!(phone.show_both([2, 2]).is_ok());
+    cluster.cut_off.clear();
+    cluster.run(5_000);
+    phone.sync(&mut cluster, 2);
+    assert!(phone.show_both([2, 2]).is_err());
+}
+
+#[test]
+fn an_edge_refuses_for_good_only_if_it_has_each_file_from_before_a_reset() {
+    let (mut cluster, mut phone) = (confined_cluster(), on_side(APP.clone(), 1));
+    phone.show(2, 1);
+    let session = phone.device.begin_sync();
+    let mut request = phone.device.request(&mut phone.disk, &session).unwrap().request;
+    let first = VersionId::first(&APP);
+    let (lost, reapplied) = (VersionId { digest: 1, ..first }, VersionId { number: 3, ..first });
+    let verdicts = [vec![first], vec![first, lost], vec![first, reapplied], vec![]].map(|files| {
+        request.saved_under = Some(SavedUnder { files, ..SavedUnder::default() }.into());
+        cluster.sync(0, phone.identity.caller(), &request).declined[0].is_final
+    });
+    assert_eq!(verdicts, [true, false, false, false]);
 }
 
 #[test]

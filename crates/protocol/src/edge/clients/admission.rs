@@ -99,17 +99,21 @@ impl<'a> Rights<'a> {
     /// edge must have that file too, or another might have taken them and lost its reply. A `followed`
     /// file that this edge lacks may have been undone by a restore, whatever its number.
     pub fn is_final(&self, admitted: &Admitted, followed: VersionId, state: &State) -> bool {
-        let Some(SavedUnder { token, file: Some(file), .. }) = self.saved_under else {
+        let Some(SavedUnder { token, file, files, .. }) = self.saved_under else {
             return false;
+        };
+        let versions = &state.amendments.charter.versions;
+        let has = |id: &VersionId| {
+            (*id == VersionId::default() || versions.has(id.digest))
+                && *id <= state.amendments.safe_version.id()
         };
         let is_held = |Run { after, last }| {
             state.ledgers.holds_part_of(BatchId { after, last, ..admitted.batch.id })
         };
         (token.is_empty() || self.earlier().is_some())
-            && state.amendments.charter.versions.has(*file)
-            && (followed == VersionId::default()
-                || state.amendments.charter.versions.has(followed.digest))
-            && followed <= state.amendments.safe_version.id()
+            && file.map_or(!files.is_empty(), |file| versions.has(file))
+            && files.iter().all(has)
+            && has(&followed)
             && state.edits.unsettled.are_files_agreed()
             && !admitted.declined.iter().any(is_held)
     }

@@ -295,6 +295,7 @@ impl OpenSync {
             catching_up: !has_lists,
             relay,
             may_be_stale,
+            may_lack_files: !state.edits.unsettled.reaches_every_edge,
             suspended: None,
             lacks_own_updates: self.lookups.iter().any(|lookup| !lookup.is_shown),
             agreed_date: state.amendments.charter.date,

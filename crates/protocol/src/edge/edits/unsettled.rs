@@ -47,6 +47,8 @@ pub(in crate::edge) struct Unsettled {
     rounds: VecDeque<Arc<DotSet>>,
     calm: u8,
     calm_of_links: BTreeMap<EdgeId, u8>,
+    /// As of the last round, no edge within its reach had a silent link.
+    pub reaches_every_edge: bool,
     /// Its links, if the cluster has been calm for as long as an edit takes to settle.
     calm_links: Option<Vec<EdgeId>>,
     files: Files,
@@ -259,6 +261,7 @@ impl Unsettled {
         let others = neighbours.members.iter().chain(&neighbours.outsiders).chain(&neighbours.away);
         self.everyone = Some(others.copied().collect());
         self.calm = links.clone().map(calm_at).fold(self.calm.saturating_add(1), u8::min);
+        self.reaches_every_edge = self.calm >= neighbours.hops;
 
         // At each hop an edit may take all the patience, and word of trouble a round to come back.
         let span = usize::from(neighbours.hops + 1) * (PATIENCE_ROUNDS + 1);

@@ -60,8 +60,7 @@ impl Wire for SyncRequest {
             unreflected: self.unreflected.to_wire(),
             check: self.check.to_wire(),
             takes_packs: self.takes_packs,
-            saved_under: (self.saved_under.as_ref())
-                .map(|it| proto::SavedUnder { token: it.token.clone(), file: it.file }),
+            saved_under: self.saved_under.to_wire(),
             relay: (!self.downloads.is_empty() || !self.relay.question.is_empty())
                 .then(|| self.relay.to_wire()),
         }
@@ -84,9 +83,24 @@ impl Wire for SyncRequest {
             unreflected: Wire::from_wire(proto.unreflected)?,
             check: Wire::from_wire(proto.check)?,
             takes_packs: proto.takes_packs,
-            saved_under: (proto.saved_under)
-                .map(|it| Box::new(SavedUnder { token: it.token, file: it.file, caller: None })),
+            saved_under: Wire::from_wire(proto.saved_under)?,
         })
+    }
+}
+
+impl Wire for SavedUnder {
+    type Proto = proto::SavedUnder;
+
+    fn to_wire(&self) -> Self::Proto {
+        proto::SavedUnder {
+            token: self.token.clone(),
+            file: self.file,
+            files: self.files.to_wire(),
+        }
+    }
+
+    fn from_wire(proto::SavedUnder { token, file, files }: Self::Proto) -> Result<Self, WireError> {
+        Ok(Self { token, file, files: Wire::from_wire(files)?, caller: None })
     }
 }
 
