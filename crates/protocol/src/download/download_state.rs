@@ -6,6 +6,9 @@
 //! frontier covers them all. Each torn round doubles the size of a piece, so that a download ends
 //! however often the relation changes: a round of one piece is always steady. Another round also follows one
 //! during which a bound changed.
+//!
+//! A round that was resumed after many edits has those in its [`NewerPart`]. So the next round asks
+//! only for the steps before that part, and the two together count as one round.
 
 use driftwood_flow::Edition;
 use driftwood_lattice::{Dot, DotSet, Lattice};
@@ -13,8 +16,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Cursor, Piece, Request,
-    request::{Told, Wanted, abridge},
+    request::{Resume, Told, Wanted, abridge},
 };
+
+/// A part of a round counts as newer if it leads by an edit for each so many bytes of a piece.
+/// Fewer edits cost less to fetch twice than the round that would spare them.
+const PIECE_BYTES_PER_EDIT: u32 = 16 << 10;
 
 /// The downloads of one relation by one device, without the rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +38,20 @@ pub struct DownloadState {
     round: Option<Round>,
     /// The edits of which torn rounds may have brought a part.
     torn: DotSet,
+    /// It is stored after the rest, since a download is right without it.
+    #[serde(skip)]
+    newer: Option<NewerPart>,
+}
+
+/// The pieces of a round since its frontier took its greatest leap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct NewerPart {
+    first_step: u16,
+    /// How many edits that leap had.
+    lead: u64,
+    pieces: Round,
+    /// Their round is over, and the present one fetches what the earlier steps lack.
+    is_whole: bool,
 }
 
 /// What to do after a piece.
@@ -100,6 +121,7 @@ impl DownloadState {
             request,
             round: None,
             torn: DotSet::default(),
+            newer: None,
         }
     }
 
@@ -159,17 +181,31 @@ impl DownloadState {
             self.request.cursor.frontier = Told::Whole(self.from.clone());
             return Next::Continue;
         };
-        let round = match self.round.take() {
+        if extent == Extent::WholeView {
+            self.note_leap(&reached, piece);
+        }
+        let mut round = match self.round.take() {
             Some(round) => round.and(reached),
             None => Round::new(reached, piece),
         };
-        if let Some(resume) = piece.resume() {
+        // A pack's later parts come unasked, so its round cannot end early.
+        let is_met = |it: &mut NewerPart| {
+            it.is_whole
+                && !piece.is_from_pack()
+                && piece.resume() >= Some(Resume::Records(it.first_step))
+        };
+        let newer = self.newer.take_if(is_met);
+        let needs_tail = newer.is_some() || piece.is_from_pack();
+        if let Some(NewerPart { pieces, .. }) = newer {
+            round = round.and(pieces.least);
+            round.most.merge(&pieces.most);
+        } else if let Some(resume) = piece.resume() {
             self.request.resume = resume;
             self.request.wanted = Wanted::default();
             self.round = Some(round);
             return Next::Continue;
         }
-        if piece.is_from_pack() {
+        if needs_tail {
             // What is lacking can be told only after the tail, which may bring it or kill its row.
             // The tail may also be what mends a torn round, if the pack is older than that.
             let unmended = self.torn.difference(&round.most);
@@ -186,6 +222,33 @@ impl DownloadState {
         // If the pieces' bounds differ, some are old. The download may have been resumed days later.
         let has_current_bounds = round.least.bounds.is_some();
         self.end_round(extent, round, &lacking, has_current_bounds && may_end)
+    }
+
+    /// Adds `piece`, which has `reached` that cursor, to the newer part of its round, or begins one with it.
+    fn note_leap(&mut self, reached: &Cursor, piece: &Piece<'_>) {
+        let (Some(round), Resume::Records(first_step), None) =
+            (&self.round, self.request.resume, self.request.until_step)
+        else {
+            return;
+        };
+        let lead = reached.frontier.difference(&round.most).len();
+        let least_lead = u64::from(self.piece_bytes / PIECE_BYTES_PER_EDIT);
+        let newer = self.newer.take();
+        self.newer = if lead > newer.as_ref().map_or(least_lead, |it| it.lead) {
+            let pieces = Round::new(reached.clone(), piece);
+            Some(NewerPart { first_step, lead, pieces, is_whole: false })
+        } else {
+            newer.map(|it| NewerPart { pieces: it.pieces.and(reached.clone()), ..it })
+        };
+    }
+
+    pub(super) fn newer_part(&self) -> Option<&NewerPart> {
+        self.newer.as_ref()
+    }
+
+    pub(super) fn set_newer_part(&mut self, part: NewerPart) {
+        self.request.until_step = part.is_whole.then_some(part.first_step);
+        self.newer = Some(part);
     }
 
     /// The frontier that this round's requests tell.
@@ -235,13 +298,19 @@ impl DownloadState {
             self.start_over();
             return Next::Apply;
         }
+        let newer = self.newer.take().filter(|it| !it.is_whole);
         self.begin_round(cursor);
-        self.request.wanted = Wanted::new(lacking);
+        match newer {
+            // The earlier steps may bring the values that are lacking.
+            Some(part) => self.set_newer_part(NewerPart { is_whole: true, ..part }),
+            None => self.request.wanted = Wanted::new(lacking),
+        }
         Next::Continue
     }
 
     fn begin_round(&mut self, cursor: Cursor) {
         let frontier = cursor.frontier.clone();
+        self.newer = None;
         self.request = Request::first(self.request.edition(), cursor, self.request.piece_bytes);
         self.from = told_by(&self.request, frontier);
         // Later rounds take values as they come, or constant edits would leave one lacking for ever.

@@ -30,6 +30,9 @@ pub struct Request {
     /// The size of the device's [spare values](super::spares). It is only a hint, which is added as the request is sent.
     #[serde(skip)]
     pub spare_bytes: u32,
+    /// The device has later records from this step on, so the piece may end there.
+    #[serde(skip)]
+    pub until_step: Option<u16>,
 }
 
 impl Request {
@@ -60,12 +63,23 @@ impl Request {
 
     /// Whether it asks only for what follows from its cursor.
     pub(super) fn is_plain(&self) -> bool {
-        !self.has_values && self.wanted.0.is_empty()
+        !self.has_values && self.wanted.0.is_empty() && self.end().is_none()
+    }
+
+    /// [`Self::until_step`], unless the round has passed it.
+    pub(super) fn end(&self) -> Option<u16> {
+        self.until_step.filter(|&step| self.resume < Resume::Records(step))
     }
 
     /// The same from `resume` and without large values, for an edge that has another edition.
     pub(super) fn for_removals(&self, resume: Resume) -> Self {
-        Self { resume, has_values: true, wanted: Wanted::default(), ..self.clone() }
+        Self {
+            resume,
+            has_values: true,
+            wanted: Wanted::default(),
+            until_step: None,
+            ..self.clone()
+        }
     }
 
     /// The first request of a round.
@@ -92,6 +106,7 @@ impl Request {
             piece_bytes,
             slice: None,
             spare_bytes: 0,
+            until_step: None,
         }
     }
 }

@@ -36,6 +36,7 @@ impl Wire for Request {
             piece_bytes: self.piece_bytes,
             slice: self.slice.to_wire(),
             spare_bytes: self.spare_bytes,
+            until_step: self.until_step.map(u32::from),
         }
     }
 
@@ -62,6 +63,7 @@ impl Wire for Request {
             piece_bytes: proto.piece_bytes,
             slice: Wire::from_wire(proto.slice)?,
             spare_bytes: proto.spare_bytes,
+            until_step: proto.until_step.map(narrow).transpose()?,
         })
     }
 }

@@ -108,6 +108,22 @@ fn returns_from_all_over_a_day_share_a_few_packs_and_cost_little_more_even_after
 }
 
 #[test]
+fn a_download_that_resumes_after_many_edits_fetches_them_once() {
+    for (seed, edge) in (0..6).zip((0..3).cycle()) {
+        let (mut network, _) = away(seed);
+        let mut phone = Phone::new(&pinecrest(), *ADS);
+        assert!(!Trip::default().sync(&mut phone, &mut network.edges[0], 3));
+        network.play(1800);
+        network.count_impressions(100);
+        let (edge, mut rest) = (&mut network.edges[edge], Trip::default());
+        let afresh = Trip::whole(&mut Phone::new(&pinecrest(), *ADS), edge);
+        assert!(!rest.sync(&mut phone, edge, 30));
+        assert!(rest.sync(&mut phone.reopened(), edge, usize::MAX));
+        assert!(rest.bytes() <= afresh.bytes() + 2 * SMALL.part_bytes, "{rest:?} {afresh:?}");
+    }
+}
+
+#[test]
 fn a_small_download_comes_in_the_reply() {
     let (mut network, mut phone) = away(1);
     assert_eq!(Trip::whole(&mut phone, &mut network.edges[1]).packs.len(), 1);

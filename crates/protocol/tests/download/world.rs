@@ -104,8 +104,10 @@ impl Edge {
 
     /// Answers a request that has been through the wire.
     pub fn answer(&mut self, request: &Request) -> Bytes {
-        let request = postcard::from_bytes(&postcard::to_stdvec(request).unwrap()).unwrap();
-        self.publisher.answer(&request).concat().into()
+        let mut sent: Request =
+            postcard::from_bytes(&postcard::to_stdvec(request).unwrap()).unwrap();
+        sent.until_step = request.until_step;
+        self.publisher.answer(&sent).concat().into()
     }
 
     pub fn answer_with_pack(&mut self, request: &Request) -> Bytes {

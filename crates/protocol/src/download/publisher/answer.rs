@@ -142,7 +142,11 @@ impl<'a> Needs<'a> {
         // Packing rows into bits saves a third, but takes far longer than copying them. So it is only
         // for the rare large download that has no pack, and not for each small sync after a bulk edit.
         let packing = |rows| (rows >= self.feed.rows.len() / 2).then_some(&self.feed.codebook);
-        write_records(writer, self.select_after(0), first, room_bytes, packing)
+        let (mut records, end) = (self.select_after(0), self.request.end());
+        if let Some(end) = end {
+            records.retain(|record| record.step < end);
+        }
+        write_records(writer, records, first, room_bytes, packing).or(end)
     }
 
     /// All that the device lacks of what came after `tick`, with the large values first.

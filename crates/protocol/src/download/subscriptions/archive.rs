@@ -68,9 +68,7 @@ impl Archive {
     /// Every head on `disk`.
     pub fn list(disk: &mut dyn Storage) -> Result<Vec<(Self, DownloadState)>, OpenError> {
         let mut heads = Vec::new();
-        disk.scan(&Space::Views.key(&[HEADS]), &mut |_, head| {
-            heads.push(postcard::from_bytes(head))
-        });
+        disk.scan(&Space::Views.key(&[HEADS]), &mut |_, head| heads.push(Self::decode(head)));
         let whole = |(archive, download_state): &(Self, DownloadState)| {
             download_state.request().relation == archive.relation
         };
@@ -78,10 +76,22 @@ impl Archive {
         heads.collect::<Option<_>>().ok_or(OpenError::Damaged("view"))
     }
 
+    fn decode(head: &[u8]) -> postcard::Result<(Self, DownloadState)> {
+        let ((archive, mut download_state), rest) =
+            postcard::take_from_bytes::<(_, DownloadState)>(head)?;
+        if !rest.is_empty() {
+            download_state.set_newer_part(postcard::from_bytes(rest)?);
+        }
+        Ok((archive, download_state))
+    }
+
     /// Writes the head. Call it after any change, in the same transaction.
     pub fn save(&self, disk: &mut dyn Storage, download_state: &DownloadState) {
-        let head = postcard::to_stdvec(&(self, download_state)).expect("a head serializes");
-        disk.put(&self.head_key(), &head);
+        let head = match download_state.newer_part() {
+            Some(part) => postcard::to_stdvec(&(self, download_state, part)),
+            None => postcard::to_stdvec(&(self, download_state)),
+        };
+        disk.put(&self.head_key(), &head.expect("a head serializes"));
     }
 
     /// The numbers of the snapshot's pieces, and of the applied ones.
