@@ -1,8 +1,8 @@
-//! Reading. Every read is from memory, and shows only what is on disk.
+//! Reading. Rows are read from memory, and every read shows only what is on disk.
 
 use std::time::Duration;
 
-use crate::state::State;
+use crate::state::{Commit, State};
 use crate::{Device, DeviceError, Error, Key, Row, Rows, Value};
 
 /// A product is held as its sides, so its rows may be far more than there is memory for.
@@ -66,11 +66,15 @@ impl Device {
             return Err(DeviceError::WrongKey(tally.into()).into());
         }
         let mut state = self.state();
-        let holder = state.core()?.holder();
-        if holder.has_closed(id, &key) {
+        let core = state.core()?;
+        if core.holder().has_closed(id, &key) {
             return Err(DeviceError::DayClosed(tally.into()).into());
         }
-        Ok(kind.value(holder.level(id, &key)))
+        Ok(kind.value(match core.level_in_memory(id, &key) {
+            Some(level) => level,
+            None => state
+                .transact(Commit::WhenThereIsRoom, |core, disk| Ok(core.level(disk, id, &key)))?,
+        }))
     }
 
     /// A threshold read: waits until `condition` holds of the rows of `name`. False after `timeout`.

@@ -105,6 +105,11 @@ impl<'a> ViewShape<'a> {
         self.fits_bound(tally, key) && conditions.any(|it| it.as_ref().is_none_or(holds))
     }
 
+    /// The tallies of which a holder may be sent keys that none of its rows looks up.
+    pub fn scanned(&self) -> impl Iterator<Item = RelationId> {
+        self.cut.whole_tallies.keys().copied()
+    }
+
     /// Whether the view reads `tally`, and this is a key of it.
     pub fn fits_bound(&self, tally: RelationId, key: &Key) -> bool {
         self.cut.reads_tally(tally) && self.app[tally].accepts_key(key)

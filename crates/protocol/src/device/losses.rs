@@ -151,7 +151,7 @@ impl Device {
             let unsafe_totals = self.unsafe_totals(disk)?;
             OwnLevel::rebuild(disk, &self.app, &unsafe_totals)?;
         }
-        OwnLevel::restore(disk, &self.app, self.subscriptions.holder_mut())?;
+        self.recalled = OwnLevel::restore(disk, &self.app, &mut self.subscriptions)?;
         local_levels::restore(disk, self.subscriptions.holder_mut())?;
         seen.retain(|(tally, key), level| !self.holder().level(*tally, key).covers(level));
         set_lengths::keep(disk, [&self.app, self.subscriptions.followed()], &seen);

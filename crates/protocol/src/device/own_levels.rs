@@ -8,8 +8,16 @@ use driftwood_flow::{App, Holder, Key, RelationId};
 use driftwood_lattice::Level;
 use serde::{Deserialize, Serialize};
 
-use super::claims::Levels;
-use crate::{OpenError, Storage, storage::Space, stored};
+use super::{Device, claims::Levels};
+use crate::{
+    OpenError, Storage,
+    download::{
+        Subscriptions,
+        recall::{self, Needed, Recalled},
+    },
+    storage::{Space, require},
+    stored,
+};
 
 /// A key's number as of the last write to it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,13 +53,43 @@ impl OwnLevel {
         Ok(())
     }
 
-    /// Raises `holder` to every number on disk.
+    /// Raises a new holder to the numbers on disk. If it leaves some to be [recalled](recall), it says which it has not.
     pub fn restore(
         disk: &mut dyn Storage,
         app: &App,
-        holder: &mut Holder,
-    ) -> Result<(), OpenError> {
-        Self::scan(disk, app, |(tally, key), own| holder.raise(tally, &key, own.level))
+        subscriptions: &mut Subscriptions,
+    ) -> Result<Option<Recalled>, OpenError> {
+        let mut count = 0;
+        disk.scan(&Space::Levels.key(&[]), &mut |_, _| count += 1);
+        let states = subscriptions.relations().map(|it| subscriptions.holder().state(it));
+        let mut recalled = recall::are_too_many(count, states).then(Recalled::default);
+        let needed = recalled.as_mut().map(|it| it.add(subscriptions.needed()));
+        Self::scan(disk, app, |place, own| {
+            if needed.as_ref().is_none_or(|it| it.contains(&place) || !recall::may_wait(&place.1)) {
+                subscriptions.holder_mut().raise(place.0, &place.1, own.level);
+            }
+        })?;
+        Ok(recalled)
+    }
+
+    /// Raises `holder` to the numbers that are `needed`.
+    fn recall(disk: &mut dyn Storage, holder: &mut Holder, needed: &Needed) {
+        for (tally, key) in &needed.keys {
+            if let Some(record) = disk.get(&disk_key(*tally, key))
+                && let Some(Self { level, .. }) =
+                    require(stored::decode(&record).ok(), "level of a key", disk)
+            {
+                holder.raise(*tally, key, level);
+            }
+        }
+        if !needed.tallies.is_empty() {
+            let scanned = Self::scan(disk, &holder.app().clone(), |place, own| {
+                if needed.contains(&place) {
+                    holder.raise(place.0, &place.1, own.level);
+                }
+            });
+            require(scanned.ok(), "level of a key", disk);
+        }
     }
 
     /// Erases the numbers of the days that `holder` has closed.
@@ -84,6 +122,48 @@ impl OwnLevel {
             None => outcome = Err(OpenError::Damaged("level of a key")),
         });
         outcome
+    }
+}
+
+impl Device {
+    /// All that the device knows of one key. The holder alone may lack that, unless a row reads it.
+    pub fn level(&mut self, disk: &mut dyn Storage, tally: RelationId, key: &Key) -> Level {
+        self.recall_keys(disk, [(tally, key)].into_iter());
+        self.step();
+        self.holder().level(tally, key)
+    }
+
+    /// The same, if it needs no disk.
+    pub fn level_in_memory(&self, tally: RelationId, key: &Key) -> Option<Level> {
+        let has_own = self.recalled.as_ref().is_none_or(|it| it.contains(tally, key));
+        (has_own && self.subscriptions.has_recalled(tally, key))
+            .then(|| self.holder().level(tally, key))
+    }
+
+    /// Gives the holder all that the disk has of these keys.
+    pub(super) fn recall_keys<'a>(
+        &mut self,
+        disk: &mut dyn Storage,
+        keys: impl Iterator<Item = (RelationId, &'a Key)> + Clone,
+    ) {
+        let needed = |_: &Subscriptions| Needed {
+            keys: keys.clone().map(|(tally, key)| (tally, key.clone())).collect(),
+            ..Needed::default()
+        };
+        self.subscriptions.recall(disk, needed);
+        self.recall_own(disk, needed);
+    }
+
+    /// Gives the holder the device's own numbers that are `needed`, if it lacks any.
+    pub(super) fn recall_own(
+        &mut self,
+        disk: &mut dyn Storage,
+        needed: impl FnOnce(&Subscriptions) -> Needed,
+    ) {
+        if let Some(recalled) = &mut self.recalled {
+            let needed = recalled.add(needed(&self.subscriptions));
+            OwnLevel::recall(disk, self.subscriptions.holder_mut(), &needed);
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Caller, Cell, LedgerId, OpenError, Start, Storage, Update, WriterId,
-    download::{Subscriptions, set_lengths},
+    download::{Subscriptions, recall::Recalled, set_lengths},
 };
 
 /// A device's state.
@@ -32,6 +32,8 @@ pub struct Device {
     pub(super) retries_waiting: bool,
     /// This game, and not only an earlier one, has heard that the cluster has another file.
     pub(super) has_heard_file: bool,
+    /// Present if the holder began without some of the device's own numbers.
+    pub(super) recalled: Option<Recalled>,
     entropy: u128,
     changes: Vec<(RelationId, Changes)>,
 }
@@ -80,7 +82,7 @@ impl Device {
     ) -> Result<Self, OpenError> {
         let stored = DeviceRecord::load(disk, &app, identity.subject())?;
         let mut subscriptions = Subscriptions::open(app.clone(), &identity.claims, disk)?;
-        OwnLevel::restore(disk, &app, subscriptions.holder_mut())?;
+        let recalled = OwnLevel::restore(disk, &app, &mut subscriptions)?;
         local_levels::restore(disk, subscriptions.holder_mut())?;
         subscriptions.holder_mut().step();
 
@@ -101,6 +103,7 @@ impl Device {
             losses: Losses::load(disk)?,
             clock: Clock::load(disk)?,
             unreflected: UnreflectedLedgers::load(disk)?,
+            recalled,
             entropy: start.entropy,
             changes: Vec::new(),
         })
@@ -114,7 +117,8 @@ impl Device {
         writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
     ) -> Result<WriteId, DeviceError> {
         let (mut levels, mut grants) = (BTreeMap::new(), BTreeMap::new());
-        let mut updates = Vec::new();
+        let (writes, mut updates) = (Vec::from_iter(writes), Vec::new());
+        self.recall_keys(disk, writes.iter().map(|(tally, key, _)| (*tally, key)));
         for (tally, key, op) in writes {
             let name = || self.app[tally].name.clone();
             let kind =
@@ -203,6 +207,7 @@ impl Device {
         }
         if !self.subscriptions.holds(relation) {
             self.subscriptions.subscribe(disk, relation);
+            self.recall_own(disk, Subscriptions::needed);
             note_subscription(disk, relation, true);
             self.unreflected.widen();
             self.unreflected.save(disk);
@@ -335,6 +340,10 @@ impl Device {
         self.follow_calendar(disk, self.holder().calendar().agreed);
         self.record.save(disk);
         self.tokens.sweep(disk, &self.record.outbox);
+        self.step();
+    }
+
+    pub(super) fn step(&mut self) {
         self.changes.extend(self.subscriptions.holder_mut().step().changes);
     }
 }

@@ -119,7 +119,7 @@ impl Device {
         }
         // A number that was damaged is at least what is still on its way.
         for ((tally, key), level) in device.unsafe_totals(&mut disk)? {
-            let level = level.joined(&device.holder().level(tally, &key));
+            let level = level.joined(&device.level(&mut disk, tally, &key));
             OwnLevel::new(level).save(&mut disk, tally, &key);
         }
         Ok(Salvaged { disk, has_lost_writes })

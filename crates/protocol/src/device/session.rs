@@ -461,6 +461,7 @@ impl Device {
     ) -> Result<(), DeviceError> {
         let (losses, unreflected) = (self.losses.clone(), self.unreflected.clone());
         let received = receive(self, disk, session);
+        self.recall_own(disk, download::Subscriptions::needed);
         if self.losses != losses {
             self.losses.save(disk);
         }

@@ -13,6 +13,7 @@ mod hostile;
 mod identity;
 mod limits;
 mod losses;
+mod past_levels;
 mod phone;
 mod policies;
 mod reading;

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use driftwood_flow::{App, Claims, Holder, Key, RelationId, ViewShape};
 
+use super::recall::Needed;
+
 /// The keys that one relation's rows look up, and those that it lists.
 pub(crate) struct KeysRead<'a> {
     shape: ViewShape<'a>,
@@ -25,6 +27,11 @@ impl<'a> KeysRead<'a> {
             looked_up.extend(derivations.iter().flat_map(|it| shape.looked_up(carrier, &it.row)));
         }
         Self { shape, claims, looked_up }
+    }
+
+    pub(super) fn add_to(mut self, needed: &mut Needed) {
+        needed.tallies.extend(self.shape.scanned());
+        needed.keys.append(&mut self.looked_up);
     }
 
     pub fn contains(&self, place: &(RelationId, Key)) -> bool {

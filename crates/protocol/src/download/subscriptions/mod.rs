@@ -7,6 +7,8 @@ mod inquiry;
 mod keys_read;
 mod migration;
 mod names;
+mod past_bounds;
+pub(crate) mod recall;
 pub(crate) mod set_lengths;
 mod slice;
 mod snapshot;
@@ -24,7 +26,10 @@ use driftwood_lattice::{DotSet, Lattice, Level};
 
 pub use self::inquiry::Offer;
 pub(crate) use self::migration::migrate_views;
-use self::{archive::Archive, keys_read::KeysRead, slice::Levels, subscription::Subscription};
+use self::{
+    archive::Archive, keys_read::KeysRead, recall::Recalled, slice::Levels,
+    subscription::Subscription,
+};
 use super::{DownloadError, Request};
 use crate::{OpenError, SqlFile, Storage, Version, storage::Space, stored};
 
@@ -50,6 +55,8 @@ pub struct Subscriptions {
     erased: Levels,
     /// The edge that has sent the last pieces lacks `version`.
     edge_lacks_file: bool,
+    /// Present if it was opened with bounds that only the disk has.
+    recalled: Option<Recalled>,
 }
 
 /// Where a download stands after a piece.
@@ -92,7 +99,9 @@ impl Subscriptions {
         for ((tally, key), level) in each.keys().flat_map(|&it| source::levels(disk, it)) {
             holder.raise(tally, &key, level);
         }
+        let has_past = each.keys().any(|&relation| past_bounds::exist(disk, relation));
         let mut subscriptions = Self {
+            recalled: has_past.then(Recalled::default),
             holder,
             each,
             version,
@@ -167,8 +176,10 @@ impl Subscriptions {
         &self.claims
     }
 
-    /// An erased level that some row shows must be on the disk again, or the next start would go back.
+    /// A level that some row reads must be in the holder. If it was erased it must be on the disk again, or
+    /// the next start would go back.
     fn keep_levels_in_use(&mut self, disk: &mut dyn Storage) {
+        self.recall(disk, Self::needed);
         for levels in Vec::from_iter(self.each.values_mut().map(Subscription::take_erased)) {
             self.keep_lengths(disk, &levels);
             for (place, level) in levels {

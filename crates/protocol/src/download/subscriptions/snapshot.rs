@@ -6,7 +6,9 @@
 use driftwood_flow::{Derivation, Edition, ViewState};
 use driftwood_lattice::{Dot, DotSet};
 
-use super::{archive::Archive, names::Names, survey::Survey};
+use super::{
+    archive::Archive, keys_read::KeysRead, names::Names, past_bounds, recall, survey::Survey,
+};
 use crate::{
     Storage,
     download::{
@@ -20,11 +22,12 @@ const PIECE_BYTES: u32 = 128 << 10;
 
 /// Replaces the applied pieces by `state`, and by the values that it or the `coming` pieces need.
 /// Drops the other `names`, but for some if it `keeps_spares`. It relies on the values that those pieces
-/// bring, so they must be kept.
+/// bring, so they must be kept. If the keys `in_use` are given, the other bounds become [`past_bounds`].
 pub(super) fn write(
     disk: &mut dyn Storage,
     archive: &mut Archive,
     state: &ViewState,
+    in_use: Option<KeysRead>,
     names: &mut Names,
     coming: &Survey,
     keeps_spares: bool,
@@ -56,7 +59,12 @@ pub(super) fn write(
         let record = snapshot.codebook.shadow(loser, winner);
         snapshot.add(&record, &[]);
     }
-    for ((tally, key), &level) in state.bounds() {
+    let is_past = |place: &(_, _)| {
+        in_use.as_ref().is_some_and(|keys| recall::may_wait(&place.1) && !keys.contains(place))
+    };
+    let past = state.bounds().iter().filter(|it| is_past(it.0));
+    past_bounds::keep(snapshot.disk, snapshot.archive.relation(), past);
+    for ((tally, key), &level) in state.bounds().iter().filter(|it| !is_past(it.0)) {
         let record = snapshot.codebook.bound(*tally, key, level);
         snapshot.add(&record, &[]);
     }
@@ -70,9 +78,10 @@ pub(super) fn write_alone(
     archive: &mut Archive,
     edition: Edition,
     state: &ViewState,
+    in_use: Option<KeysRead>,
     names: &mut Names,
 ) {
-    write(disk, archive, state, names, &Survey::default(), false);
+    write(disk, archive, state, in_use, names, &Survey::default(), false);
     // Only the piece after a snapshot says which edition both are of.
     let header = Header::bare(edition.relation, Seen::Also(DotSet::new()));
     let empty = Writer::default().finish(&header, &Codebook::default()).concat();

@@ -9,6 +9,7 @@ use driftwood_flow::{App, Key, RelationId};
 use driftwood_lattice::{Lattice, Level};
 use serde::{Deserialize, Serialize};
 
+use super::past_bounds;
 use crate::{
     Storage,
     download::DownloadError,
@@ -51,6 +52,7 @@ pub(super) fn levels(
 
 pub(super) fn forget_levels(disk: &mut dyn Storage, relation: RelationId) {
     forget_levels_if(disk, relation, |_| true);
+    past_bounds::erase(disk, relation);
 }
 
 pub(super) fn forget_levels_if(
@@ -87,6 +89,7 @@ pub(super) fn compile(disk: &mut dyn Storage, relation: RelationId) -> Option<Ar
 
 pub(super) fn erase(disk: &mut dyn Storage, relation: RelationId) {
     disk.delete(&key(relation));
+    past_bounds::erase(disk, relation);
 }
 
 fn read(disk: &mut dyn Storage, relation: RelationId) -> Option<StoredSource> {

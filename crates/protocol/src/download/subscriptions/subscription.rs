@@ -21,7 +21,7 @@ use std::{
     sync::Arc,
 };
 
-use driftwood_flow::{App, Holder, RelationId, ViewShape, ViewState};
+use driftwood_flow::{App, Claims, Holder, RelationId, ViewShape, ViewState};
 use driftwood_lattice::{DotProbe, DotSet, Lattice};
 
 use self::asking::Asking;
@@ -29,8 +29,9 @@ use super::{
     Progress,
     archive::Archive,
     basis::Basis,
+    keys_read::KeysRead,
     names::Names,
-    set_lengths,
+    past_bounds, recall, set_lengths,
     slice::{Levels, Slice},
     snapshot, source,
     survey::{Holdings, Survey},
@@ -294,6 +295,9 @@ impl Subscription {
         for (place, level) in source::levels(disk, relation) {
             levels.entry(place).or_default().merge(&level);
         }
+        past_bounds::visit(disk, relation, None, |place, level| {
+            levels.entry(place).or_default().merge(&level);
+        });
         levels
     }
 
@@ -554,9 +558,13 @@ impl Subscription {
     ) -> Result<bool, DownloadError> {
         let (archive, relation) = (&mut self.archive, self.download_state.request().relation);
         let mut survey = std::mem::take(&mut self.staged);
+        let takes_snapshot = needs_snapshot || archive.would_bloat(bytes);
+        // Before the removals, since most of those are of rows that are only edited.
+        let in_use = takes_snapshot
+            .then(|| keys_for_snapshot(&self.held, relation, holder, &self.slice.claims))
+            .flatten();
         let (removed_dots, has_removed_dots) =
             merge_removed_dots(holder, relation, &mut survey, &mut self.names);
-        let takes_snapshot = needs_snapshot || archive.would_bloat(bytes);
         // A state that is replaced may have had rows which the device can no longer read.
         let keeps_spares = !needs_snapshot;
         let mut wanted = survey.reused().to_vec();
@@ -567,7 +575,7 @@ impl Subscription {
         drop(wanted);
         if takes_snapshot {
             let state = holder.state(relation);
-            snapshot::write(disk, archive, state, &mut self.names, &survey, keeps_spares);
+            snapshot::write(disk, archive, state, in_use, &mut self.names, &survey, keeps_spares);
         }
         drop(survey);
         let has_rows =
@@ -600,6 +608,7 @@ impl Subscription {
             &mut self.archive,
             edition,
             holder.state(relation),
+            keys_for_snapshot(&self.held, relation, holder, &self.slice.claims),
             &mut self.names,
         );
         self.archive.save(disk, &self.download_state);
@@ -628,6 +637,18 @@ impl Subscription {
         self.unstage(disk);
         self.archive.save(disk, &self.download_state);
     }
+}
+
+/// The keys whose bounds a snapshot keeps, unless it keeps all.
+fn keys_for_snapshot<'a>(
+    app: &'a App,
+    relation: RelationId,
+    holder: &Holder,
+    claims: &'a Claims,
+) -> Option<KeysRead<'a>> {
+    let state = holder.state(relation);
+    recall::are_too_many(state.bounds().len(), [state])
+        .then(|| KeysRead::new(app, relation, holder, claims))
 }
 
 /// The removed dots that the staged pieces will meet: none, if they replace the state.

@@ -193,7 +193,7 @@ impl Subscription {
         // were shown to other claims.
         let mut levels = holder.state(relation).bounds().clone();
         if self.slice.ids.held != self.slice.ids.wanted {
-            for (place, level) in source::levels(disk, relation).into_iter().chain(levels) {
+            for (place, level) in self.levels(disk, holder) {
                 self.slice.erased.entry(place).or_default().merge(&level);
             }
             source::forget_levels(disk, relation);
