@@ -6,12 +6,15 @@
 
 **Cause.** A call of over 32 KB, or beyond the role's limits for a batch, was silently stored as separate writes. The size was that of the stored updates, about three times what is sent.
 
-**Fix.** A call is one write if it fits in a batch, and in 76 KB as it is sent. Any other goes in pieces, as the released documents say. The number is the least that holds the call above.
+**Fix.** A call is one write if it fits in a batch. On a link that drops, or after a 413, a write of over 32 KB goes in pieces of 16 KB. The edge's shell keeps them in memory, and gives its core the request when the last arrives.
+Each attempt first asks which pieces the edge lacks. The device picks among those at random, since behind a load balancer any fixed order can send each piece to an edge that has it.
 
-**A wrong first fix** took 96 KB, and refused larger calls. That broke released games. An independent check also found that a call of 90 KB never passed a link that dropped every 80 KB, and held up all later writes and every download. A sync now fetches its views when such a write is cut again.
+**Wrong fixes.** The first took 96 KB, and refused larger calls. That broke released games. An independent check also found that a call of 90 KB never passed a link that dropped every 80 KB, and held up all later writes and every download.
+The second took 76 KB, the least that held the call above, and a link had to last for that. No number cures both.
 
-**Tests.** The cases `large-call-of-a-phone-counts-in-part`, `large-write-never-passes-a-link-that-drops` and `large-write-holds-up-the-views`; `a_call_is_sent_in_one_batch_if_it_fits`, `a_call_that_fits_in_no_batch_is_sent_in_small_ones`.
+**Tests.** The cases `large-call-of-a-phone-counts-in-part`, `large-call-is-not-whole-on-a-link-that-drops`, `large-write-never-passes-a-link-that-drops` and `large-write-holds-up-the-views`; `a_call_is_sent_in_one_batch_if_it_fits`, and those in `protocol/src/batch_pieces.rs`.
 
-**What is left.** A larger call can count in part, and a link must last for the largest whole write, so for 76 KB in place of 32. No number cures both. Each has a `known_issue_` test.
+**Cost.** A round trip for each piece, and up to 32 MB at an edge. An edge that restarts is sent them again, and behind a load balancer each edge may be. An edge of `2c0f1acd` takes no pieces, so there a write of up to 1 MB needs a link and a proxy that carry all of it.
 
-**Not taken.** *Whole calls up to a batch's 1 MB:* behind a proxy that takes the documented 128 KB, one would hold up all later writes. *Edges that keep pieces until the last comes:* a device may send each piece to another edge, so that needs a new protocol.
+**What is left.** A call beyond one batch, or beyond its role's limits, still counts operation by operation: `known_issue_a_call_that_fits_in_no_batch_counts_in_pieces`. Keepers copy, count and fold single batches, and edges of `2c0f1acd` refuse a larger one.
+It needs writes that span batches in the ledgers, and a rule for how a role's limits bind them.

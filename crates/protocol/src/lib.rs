@@ -6,6 +6,7 @@
 
 mod basis;
 mod batch;
+pub mod batch_pieces;
 mod cell;
 mod charter;
 mod check;

@@ -33,6 +33,7 @@ pub(crate) fn features() -> Features {
         Feature::PacksV2,
         Feature::RelayV1,
         Feature::ChunksV1,
+        Feature::BatchPiecesV1,
         Feature::SlicesV1,
         Feature::BasisV1,
     ])

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftwood_dial::{Names, tls_settings, trusting, tunnel};
-use driftwood_protocol::{Remnant, SyncReply, SyncRequest, download};
+use driftwood_protocol::{Remnant, SyncReply, SyncRequest, batch_pieces::Sending, download};
 use ureq::http::{Response, StatusCode, Uri, header};
 use ureq::tls::TlsConfig;
 use ureq::unversioned::transport::{Connector, RustlsConnector};
@@ -59,6 +59,13 @@ pub(super) enum Failure {
     Unfit,
     /// The attempt is over, whatever the source.
     Fatal(Error),
+}
+
+/// How a request's last batch is sent, if it is too large for the link.
+pub(super) struct InPieces<'a> {
+    pub(super) sending: Sending,
+    /// Hears of each answer to a piece, and may end the attempt.
+    pub(super) on_piece: &'a mut dyn FnMut(&Sending) -> Result<(), Error>,
 }
 
 /// What came back for a sync request.
@@ -150,24 +157,57 @@ impl<'a> Connection<'a> {
         self.turned_uploads_down.set(false);
     }
 
+    /// Posts a sync's request, behind the `names` of a remnant.
+    fn post(&self, token: &str, names: &[u8], mut content: Bytes) -> Result<Response<Body>, Error> {
+        let mut post = (self.agent.borrow().post(format!("{}/v1/device/sync", self.edge)))
+            .header(header::AUTHORIZATION, format!("Bearer {token}"))
+            .content_type("application/octet-stream");
+        if !names.is_empty() {
+            post = post.header(Remnant::HEADER, names.len());
+            content = [names, &content].concat().into();
+        }
+        self.was_too_large.set(false);
+        post.send(&content[..]).map_err(|cause| self.failed(cause))
+    }
+
+    /// Posts `request` with one piece of its last batch after another, until the edge has them all.
+    fn post_in_pieces(
+        &self,
+        token: &str,
+        names: &[u8],
+        request: &SyncRequest,
+        InPieces { mut sending, on_piece }: InPieces,
+    ) -> Result<Response<Body>, Error> {
+        loop {
+            let response = self.post(token, names, request.encode_with(sending.piece()))?;
+            match response.status() {
+                StatusCode::ACCEPTED => {}
+                // An edge of an earlier release takes no pieces.
+                StatusCode::BAD_REQUEST => return self.post(token, names, request.encode()),
+                _ => return Ok(response),
+            }
+            let body = response.into_body().with_config().limit(OTHER_BYTES_MAX).read_to_vec();
+            let lacking = body.map_err(|cause| self.failed(cause))?.try_into();
+            if !lacking.is_ok_and(|lacking| sending.receive(lacking)) {
+                return Err(self.unavailable("it does not keep the pieces of a large write"));
+            }
+            on_piece(&sending)?;
+        }
+    }
+
     /// The edge does not send what the `remnant` has. If the reply is cut, that becomes the remnant.
     pub(super) fn send(
         &self,
         token: &str,
         request: &SyncRequest,
         remnant: &mut Remnant,
+        in_pieces: Option<InPieces>,
     ) -> Result<Answer, Error> {
-        let mut post = (self.agent.borrow().post(format!("{}/v1/device/sync", self.edge)))
-            .header(header::AUTHORIZATION, format!("Bearer {token}"))
-            .content_type("application/octet-stream");
-        let mut content = request.encode();
         let names = if request.downloads.is_empty() { Vec::new() } else { remnant.names() };
-        if !names.is_empty() {
-            post = post.header(Remnant::HEADER, names.len());
-            content = [&names[..], &content].concat().into();
-        }
-        self.was_too_large.set(false);
-        let mut response = post.send(&content[..]).map_err(|cause| self.failed(cause))?;
+        let mut response = match in_pieces {
+            Some(in_pieces) => self.post_in_pieces(token, &names, request, in_pieces)?,
+            None => self.post(token, &names, request.encode())?,
+        };
         if response.status() != StatusCode::OK {
             self.was_too_large.set(response.status() == StatusCode::PAYLOAD_TOO_LARGE);
             let blames_content = matches!(response.status().as_u16(), 400 | 403 | 409 | 413 | 429);

@@ -3,17 +3,19 @@
 //! Each reply is committed before the next request is built, and each part of a pack as it arrives,
 //! so an attempt that fails loses only what was in flight.
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use driftwood_dial::{Backoff, Reached};
-use driftwood_protocol::device::{Outcome, Session};
+use driftwood_protocol::batch_pieces::{self, Sending};
+use driftwood_protocol::device::{Exchange, Outcome, Session};
 use driftwood_protocol::{Coverage, Remnant, Storage, SyncRequest};
 use driftwood_store::Term;
 
-use super::connection::{Answer, Connection, Settings};
+use super::connection::{Answer, Connection, InPieces, Settings};
 use super::edges::{self, Edges};
 use super::meter::Meter;
 use super::neighbourhood::Neighbourhood;
@@ -133,6 +135,10 @@ pub(super) struct Run<'a> {
     has_asked_for_views: bool,
     /// The link has dropped again within one write, of which no smaller batch can be made.
     is_large_write_cut: bool,
+    /// The most pieces that an edge has had of each such write.
+    pieces_taken: BTreeMap<batch_pieces::Name, u32>,
+    /// This attempt has added to those.
+    has_sent_pieces: bool,
     /// The edges that have left writes waiting.
     decliners: Vec<String>,
     interrupted: Option<Interrupted>,
@@ -251,6 +257,8 @@ impl<'a> Run<'a> {
             remnant_bytes: 0,
             has_asked_for_views: false,
             is_large_write_cut: false,
+            pieces_taken: BTreeMap::new(),
+            has_sent_pieces: false,
             decliners: Vec::new(),
             interrupted: None,
             sessions_given_up: 0,
@@ -349,7 +357,8 @@ impl<'a> Run<'a> {
     fn note_unavailable(&self, edge: &str, retry_after: Option<Duration>) -> bool {
         let mut edges = lock(&self.device.network().edges);
         // An edge that lacks edits sends the same removals in every attempt.
-        let can_go_on = self.reached == Reached::Views || self.interrupted.is_some();
+        let can_go_on =
+            self.reached == Reached::Views || self.interrupted.is_some() || self.has_sent_pieces;
         if self.has_advanced && can_go_on && retry_after.is_none() {
             edges.note_drop(edge);
             return true;
@@ -401,7 +410,7 @@ impl<'a> Run<'a> {
         let mut turn = lock(&network.turn);
         *turn += 1;
         (self.attempts, self.has_advanced) = (self.attempts + 1, false);
-        self.reached = Reached::Nothing;
+        (self.reached, self.has_sent_pieces) = (Reached::Nothing, false);
         let connection = Connection::new(edge, &network.settings, &self.meter);
         if let Some(limit) = connect_within {
             connection.connect_within(limit);
@@ -429,6 +438,7 @@ impl<'a> Run<'a> {
             || outcome.is_err() && self.is_large_write_cut && !self.has_asked_for_views
         {
             self.only_download(&connection);
+            network.is_dropping.fetch_or(self.is_large_write_cut, Relaxed);
         }
         lock(&network.edges).note_delay(edge, connection.turned_uploads_down());
         self.has_asked_for_views |= outcome.is_ok() || self.is_disk_full;
@@ -527,6 +537,34 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// Sends a request: on a link that drops, with any large write in pieces.
+    fn send(
+        &mut self,
+        connection: &Connection,
+        Exchange { request, token, .. }: &Exchange,
+        remnant: &mut Remnant,
+    ) -> Result<Answer, Error> {
+        let (is_dropping, bytes_up) = (&self.device.network().is_dropping, self.meter.bytes_up());
+        let batch = request.uploads.last().filter(|_| is_dropping.load(Relaxed));
+        let large = batch.filter(|it| it.updates.len() as u64 > LARGE_REQUEST_BYTES);
+        let on_piece = &mut |sending: &Sending| {
+            let (name, taken) = sending.progress();
+            let most = self.pieces_taken.entry(name).or_default();
+            if taken > *most {
+                (*most, self.has_advanced, self.has_sent_pieces) = (taken, true, true);
+            }
+            if self.signal.is_stopped() { Err(connection.stopped()) } else { Ok(()) }
+        };
+        let sending = large.map(|it| Sending::new(it.updates.clone(), now_ms()));
+        let in_pieces = sending.map(|sending| InPieces { sending, on_piece });
+        connection.send(token, request, remnant, in_pieces).inspect_err(|_| {
+            let is_large = self.meter.bytes_up() - bytes_up > LARGE_REQUEST_BYTES;
+            let is_cut = !connection.turned_uploads_down() && self.meter.bytes_up() > bytes_up;
+            is_dropping.fetch_or(is_cut && is_large, Relaxed);
+            self.is_large_write_cut |= is_cut && large.is_some();
+        })
+    }
+
     /// One request, and its reply.
     fn exchange(
         &mut self,
@@ -538,17 +576,8 @@ impl<'a> Run<'a> {
         let exchange = device
             .transact_with(Commit::WhenThereIsRoom, |core, disk| core.request(disk, session))?;
         device.state().update_witness()?;
-        let bytes_up = self.meter.bytes_up();
         let mut remnant = lock(&device.network().remnant);
-        let answer =
-            connection.send(&exchange.token, &exchange.request, &mut remnant).inspect_err(|_| {
-                let is_large = self.meter.bytes_up() - bytes_up > LARGE_REQUEST_BYTES;
-                let is_cut = is_large && !connection.turned_uploads_down();
-                let was_dropping = device.network().is_dropping.fetch_or(is_cut, Relaxed);
-                let mut sizes = exchange.request.uploads.iter().map(|it| it.updates.len() as u64);
-                self.is_large_write_cut |=
-                    is_cut && was_dropping && sizes.any(|it| it > LARGE_REQUEST_BYTES);
-            });
+        let answer = self.send(connection, &exchange, &mut remnant);
         if connection.was_too_large() && !device.network().is_dropping.swap(true, Relaxed) {
             connection.forget_refusal();
             *session = session.clone().with_small_pieces(true);

@@ -11,14 +11,15 @@ use axum::{
     body::Body,
     extract::State,
     http::{
-        HeaderMap, HeaderValue,
+        HeaderMap, HeaderValue, StatusCode,
         header::{CONTENT_LENGTH, CONTENT_TYPE},
     },
     response::IntoResponse,
 };
 use bytes::Bytes;
 use driftwood_protocol::{
-    Caller, Charter, Refusal, Remnant, Request, Response, Stage, SyncRequest, WireError, download,
+    Caller, Charter, Refusal, Remnant, Request, Response, Stage, SyncRequest, WireError,
+    batch_pieces::Lacking, download,
 };
 use rand::seq::SliceRandom;
 use tokio::{task::spawn_blocking, time::sleep};
@@ -37,6 +38,12 @@ const SERVING_LISTED_MAX: usize = 16;
 const RETIRED_LISTED_MAX: usize = 256;
 const CATCHING_UP_PATIENCE: Duration = Duration::from_millis(50);
 
+enum Answer {
+    Reply(Vec<Bytes>),
+    /// The request's batch is not whole yet.
+    Lacking(Lacking),
+}
+
 /// One request of a device's sync
 ///
 /// The device library speaks this. Any request may go to any edge, any number of times.
@@ -47,6 +54,9 @@ const CATCHING_UP_PATIENCE: Duration = Duration::from_millis(50);
     responses((
         status = OK, description = "An encoded `SyncReply`", content(("application/octet-stream")),
         headers(("packs-at" = String, description = "Where to look for packs first, if there is a cache")),
+    ), (
+        status = ACCEPTED, description = "The request had a piece of a batch. These bits say which others the edge lacks.",
+        content(("application/octet-stream")),
     )),
 )]
 pub(super) async fn sync(
@@ -55,18 +65,22 @@ pub(super) async fn sync(
     Extension(turn): Extension<Turn>,
     headers: HeaderMap,
     body: Body,
-) -> Result<impl IntoResponse, Failure> {
+) -> Result<axum::response::Response, Failure> {
     let answered = match turn {
         Turn::Taken => answer(&service, caller, &headers, body).await,
         Turn::Missed => Err(Failure::overloaded()),
     };
-    let chunks = answered.map_err(|failure| match failure.detail.code {
+    let answer = answered.map_err(|failure| match failure.detail.code {
         ErrorCode::Overloaded => {
             let now = Instant::now();
             service.retry_slots.refuse(service.inbox.intake().gap(now), now)
         }
         _ => failure,
     })?;
+    let chunks = match answer {
+        Answer::Reply(chunks) => chunks,
+        Answer::Lacking(pieces) => return Ok((StatusCode::ACCEPTED, pieces).into_response()),
+    };
     let length: usize = chunks.iter().map(Bytes::len).sum();
     let headers = [
         (CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
@@ -76,7 +90,7 @@ pub(super) async fn sync(
     let revision = Some(service.charter.borrow().revision()).filter(|&revision| revision > 0);
     let revision = revision.map(|revision| [("edges-revision", HeaderValue::from(revision))]);
     let packs_at = service.packs_at.clone().map(|url| [("packs-at", url)]);
-    Ok((headers, revision, packs_at, Body::from_stream(chunks)))
+    Ok((headers, revision, packs_at, Body::from_stream(chunks)).into_response())
 }
 
 /// Some edges at which to sync, and those at which not to
@@ -109,13 +123,21 @@ async fn answer(
     caller: Caller,
     headers: &HeaderMap,
     body: Body,
-) -> Result<Vec<Bytes>, Failure> {
+) -> Result<Answer, Failure> {
     let names_bytes = headers.get(Remnant::HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
     let names_bytes = names_bytes.unwrap_or(0).min(Remnant::NAMES_BYTES_MAX);
     let body = service.receive(body, names_bytes + SyncRequest::BYTES_MAX).await?;
     let (names, request) =
         body.split_at_checked(names_bytes).ok_or(Refusal::from(WireError::Malformed))?;
-    let mut request = SyncRequest::decode(&body.slice_ref(request)).map_err(Refusal::from)?;
+    let (mut request, piece) =
+        SyncRequest::decode_with_piece(&body.slice_ref(request)).map_err(Refusal::from)?;
+    if let Some((piece, upload)) = piece.zip(request.uploads.last_mut()) {
+        let mut kept = service.batch_pieces.lock().expect("nothing panics under this lock");
+        match kept.join(caller.subject(), &piece) {
+            Ok(batch) => upload.updates = batch,
+            Err(lacking) => return Ok(Answer::Lacking(lacking)),
+        }
+    }
     service.metrics.sdks.count(request.sdk.version, caller.subject());
     if let Some(saved_under) = request.saved_under.as_mut().filter(|it| !it.token.is_empty()) {
         let (charter, keys) = (service.charter.borrow().clone(), &service.issuer_keys);
@@ -139,11 +161,12 @@ async fn answer(
     };
     let Response::Synced(chunks) = response else { unreachable!("a sync is answered by Synced") };
     if names.is_empty() {
-        return Ok(chunks);
+        return Ok(Answer::Reply(chunks));
     }
     let names = names.to_vec();
     spawn_blocking(move || Remnant::leave_out(&names, features, chunks))
         .await
+        .map(Answer::Reply)
         .or(Err(Failure::overloaded()))
 }
 

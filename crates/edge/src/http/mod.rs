@@ -109,6 +109,7 @@ pub(crate) struct Service {
     pub issuer_keys: Arc<IssuerKeys>,
     pub buffers: Budget,
     pub uploads: Uploads,
+    pub batch_pieces: std::sync::Mutex<driftwood_protocol::batch_pieces::KeptPieces>,
     pub write_room: WriteRoom,
     /// The kernel's memory for packs on fast links.
     pub large_bursts: Budget,

@@ -119,6 +119,7 @@ impl Server {
             admission_control: AdmissionControl::default(),
             buffers: Budget::new(http::BUFFERS_BYTES),
             uploads: http::Uploads::default(),
+            batch_pieces: Default::default(),
             write_room: http::WriteRoom::default(),
             large_bursts: Budget::new(LARGE_BURSTS_BYTES),
             retry_slots: RetrySlots::new(Instant::now()),

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use driftwood_protocol::{Durability, PROTOCOL_VERSION, ReadToken, Request, Stamp, SyncRequest};
+use driftwood_protocol::{
+    Durability, PROTOCOL_VERSION, ReadToken, Request, Stamp, SyncRequest, batch_pieces::KeptPieces,
+};
 use driftwood_wire::edge::Envelope;
 use prost::Message;
 
@@ -18,8 +20,14 @@ use crate::{
 
 /// Requests from one hostile phone. Afterwards the edges must agree, and serve an honest one.
 pub fn sync(input: &[u8]) -> Option<()> {
-    let requests =
-        frames::split(input).map(|frame| SyncRequest::decode(&frame.to_vec().into()).ok());
+    let mut kept = KeptPieces::default();
+    let requests = frames::split(input).map(|frame| {
+        let (mut request, piece) = SyncRequest::decode_with_piece(&frame.to_vec().into()).ok()?;
+        if let Some(batch) = piece.and_then(|piece| kept.join("phone", &piece).ok()) {
+            request.uploads.last_mut().expect("a piece has an upload").updates = batch;
+        }
+        Some(request)
+    });
     let requests: Vec<_> = requests.collect::<Option<_>>()?;
     let mut cluster = Cluster::resume(&STORY.disks);
     cluster.exchange();

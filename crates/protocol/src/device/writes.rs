@@ -1,7 +1,7 @@
 //! A device's updates, with where each write ends.
 //!
-//! A batch ends between two writes, so a link that drops must last for a whole write. In a call that is too
-//! large for that, each update is a write of its own.
+//! A batch ends between two writes, and one that is too large for its link goes in [pieces](crate::batch_pieces).
+//! In a call that fits in no batch, each update is a write of its own.
 //!
 //! Invariant: the ends are fixed when the call is made. So every copy of the folder sends the same writes.
 
@@ -9,9 +9,7 @@ use crate::{Update, Updates, wire};
 
 /// About the most that one batch of updates takes on a link that drops.
 const SMALL_BATCH_BYTES: usize = 32 << 10;
-/// The most that one write takes as it is sent, with each key named once: 5,000 adds to keys of 10 or 11 characters.
-const SENT_BYTES_MAX: usize = 76 << 10;
-/// The same as it is stored. With its pages' own bytes, it must be within what is read for one batch.
+/// The most that one write takes as it is stored. With its pages' own bytes, it must be within what is read for one batch.
 const STORED_BYTES_MAX: usize = Updates::BYTES_MAX - (64 << 10);
 
 #[derive(Default)]
@@ -24,10 +22,7 @@ pub(super) struct Writes {
 impl Writes {
     /// Whether `updates` are small enough for one write.
     pub fn can_be_one(updates: &[Update]) -> bool {
-        let batch = Updates::pack(updates).in_writes(&vec![true; updates.len()]);
-        batch.len() == updates.len()
-            && batch.encode().len() <= SENT_BYTES_MAX
-            && wire::size(&updates) <= STORED_BYTES_MAX
+        Updates::pack(updates).len() == updates.len() && wire::size(&updates) <= STORED_BYTES_MAX
     }
 
     /// One call's updates: as one write if it `is_one`, or else each as its own.

@@ -62,6 +62,9 @@ fn after_a_call_of(adds: i64) -> Phone {
 #[test]
 fn a_call_is_sent_in_one_batch_if_it_fits() {
     assert_eq!(first_small_batch(after_a_call_of(9000)).len(), 9000);
+    let mut phone = Phone::new("a");
+    phone.show_together((0..20_000).chain(0..20_000));
+    assert_eq!(first_small_batch(phone).len(), 40_000);
 }
 
 #[test]
@@ -78,13 +81,6 @@ fn a_call_that_fits_in_no_batch_is_sent_in_small_ones() {
 #[should_panic(expected = "a part can count alone")]
 fn known_issue_a_call_that_fits_in_no_batch_counts_in_pieces() {
     assert_eq!(first_small_batch(after_a_call_of(30_000)).len(), 30_000, "a part can count alone");
-}
-
-#[test]
-#[should_panic(expected = "the link must last")]
-fn known_issue_a_whole_call_waits_for_a_link_that_lasts_for_all_of_it() {
-    let bytes = first_small_batch(after_a_call_of(20_000)).encode().len();
-    assert!(bytes <= 32 << 10, "the link must last for {bytes} bytes");
 }
 
 #[test]

@@ -10,6 +10,7 @@ use super::check_required;
 use crate::{
     Check, Claims, LedgerId, PROTOCOL_VERSION, RelayRequest, SafePrefix, SavedUnder, Sdk,
     SdkVersion, SyncRequest, Unreflected, Upload,
+    batch_pieces::BatchPiece,
     wire::{self, Wire, WireError, or_default, unless_default},
 };
 
@@ -22,16 +23,31 @@ const SUMS_BYTES_MAX: usize = 64 << 10;
 impl SyncRequest {
     /// The body of the request.
     pub fn encode(&self) -> Bytes {
-        let proto = self.to_wire();
-        let mut body = Vec::with_capacity(1 + proto.encoded_len());
-        body.push(PROTOCOL_VERSION);
-        proto.encode(&mut body).expect("a vector has room");
-        body.into()
+        encode(&self.to_wire())
+    }
+
+    /// The same with `piece` in place of its last batch.
+    pub fn encode_with(&self, piece: &BatchPiece) -> Bytes {
+        let mut proto = self.to_wire();
+        if let Some(upload) = proto.uploads.last_mut() {
+            upload.updates.clear();
+        }
+        proto.required_features = Features::from_iter([proto::Feature::BatchPiecesV1]).0;
+        proto.batch_piece = Some(piece.to_wire());
+        encode(&proto)
     }
 
     /// Reads what [`Self::encode`] wrote, in this release or another.
     pub fn decode(body: &Bytes) -> Result<Self, WireError> {
-        let proto = driftwood_wire::decode(body.slice_ref(wire::body(body)?), LIMITS);
+        let (request, piece) = Self::decode_with_piece(body)?;
+        piece.is_none().then_some(request).ok_or(WireError::Unknown)
+    }
+
+    /// Also reads what [`Self::encode_with`] wrote.
+    pub fn decode_with_piece(body: &Bytes) -> Result<(Self, Option<BatchPiece>), WireError> {
+        let mut proto: Option<proto::SyncRequest> =
+            driftwood_wire::decode(body.slice_ref(wire::body(body)?), LIMITS);
+        let piece = Option::from_wire(proto.as_mut().and_then(|it| it.batch_piece.take()))?;
         let request: Self = wire::required(proto)?;
         let Self { uploads, downloads, unreflected, relay, .. } = &request;
         let writers = unreflected.iter().map(|it| it.unfolded.len());
@@ -40,9 +56,17 @@ impl SyncRequest {
         let relations = BTreeSet::from_iter(downloads.iter().map(|download| download.relation));
         let fits = longest <= Self::UPLOADS_MAX
             && downloads.len() <= relations.len().min(Self::DOWNLOADS_MAX)
-            && relay.edits.len() <= RelayRequest::EDITS_BYTES_MAX;
-        if fits { Ok(request) } else { Err(WireError::Malformed) }
+            && relay.edits.len() <= RelayRequest::EDITS_BYTES_MAX
+            && (piece.is_none() || !uploads.is_empty());
+        if fits { Ok((request, piece)) } else { Err(WireError::Malformed) }
     }
+}
+
+fn encode(proto: &proto::SyncRequest) -> Bytes {
+    let mut body = Vec::with_capacity(1 + proto.encoded_len());
+    body.push(PROTOCOL_VERSION);
+    proto.encode(&mut body).expect("a vector has room");
+    body.into()
 }
 
 impl Wire for SyncRequest {
@@ -53,6 +77,7 @@ impl Wire for SyncRequest {
         proto::SyncRequest {
             features: self.sdk.features.0,
             required_features: 0,
+            batch_piece: None,
             sdk_version: Some(proto::SdkVersion { major, minor, patch }),
             version: unless_default(&self.version),
             uploads: self.uploads.to_wire(),
