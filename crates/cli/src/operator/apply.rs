@@ -23,7 +23,7 @@ use driftwood_protocol::{Charter, Proposal, Version, VersionId, Versions};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
-use super::{connection::Access, status::survey};
+use super::{connection::Access, last_applied::LastApplied, status::survey};
 use crate::{
     answer::Answer,
     check,
@@ -64,14 +64,15 @@ struct Spread {
 
 pub fn run(options: &Options) -> Result<()> {
     let (app, profile) = (Arc::new(check::load(&options.app)?), options.access.administrator()?);
-    let Gathered { versions, seat, reach, lacks_a_minority } = gather(&profile)?;
+    let Gathered { versions, seat, reach, are_all } = gather(&profile)?;
     let base = base(&versions, options.after.as_deref())?;
     let proposal = versions.propose(app.clone(), &base);
     let mut proposal =
         proposal.map_err(|reason| reason.in_file(options.app.display().to_string()))?;
     let is_new = proposal.versions != versions;
-    if !is_new && lacks_a_minority {
-        proposal.reaffirm();
+    let last = LastApplied::load(options.access.last_applied_path()?);
+    if !are_all {
+        proposal.outrank(last.version);
     }
     let Proposal { version, changes, rivals, .. } = &proposal;
     let mut json = json!({
@@ -102,7 +103,13 @@ pub fn run(options: &Options) -> Result<()> {
         Answer::new(format!("{plan}\n"), json!(null)).print(false)?;
     }
 
-    hand_over(&reach, seat, &proposal, query)?;
+    // Beforehand, since an edge may take the file though its answer is lost.
+    last.save(*version);
+    hand_over(&reach, seat, &proposal, query).inspect_err(|error| {
+        if matches!(error, Error::Refused { .. }) && !error.is_passing() {
+            last.save(last.version);
+        }
+    })?;
     let Spread { having, lacking, silent } = watch(&profile, *version, options.wait)?;
     if let Some(folder) = options.access.folder() {
         // Only a note for `driftwood token`, which asks an edge about a role that is not in it.
@@ -110,7 +117,9 @@ pub fn run(options: &Options) -> Result<()> {
     }
     let mut text = format!("Version {version} is in force at {}.", counted(having.len(), "edge"));
     if !silent.is_empty() {
-        text += &format!(" Those that are down take it when they are back: {silent:?}.");
+        text += &format!(
+            " Those that are down take it when they are back, unless they have a later file: {silent:?}."
+        );
     }
     let is_spread = lacking.is_empty() && (having.len() > 1 || silent.is_empty());
     (json["edges"], json["lacking"], json["silent"]) =
@@ -169,9 +178,8 @@ fn hand_over(
 /// The versions that the answering edges have.
 struct Gathered {
     versions: Versions,
-    /// Whether most edges have answered, but not all. A silent one may have a file that never spread.
-    /// If most are silent, theirs may be the cluster's file, which a repetition must not outrank.
-    lacks_a_minority: bool,
+    /// Whether those are all the edges. Another may have a file that has not spread.
+    are_all: bool,
     /// An edge that answers, and a profile that has it.
     seat: usize,
     reach: Profile,
@@ -180,10 +188,7 @@ struct Gathered {
 /// Edges that say the same have the same.
 fn gather(given: &Profile) -> Result<Gathered> {
     let surveyed = survey::look(given, &ProgressBar::hidden())?;
-    let are_all =
-        surveyed.cluster.edges.iter().all(|it| it.status.is_some() || !is_listed(given, it));
-    let statuses = surveyed.cluster.edges.iter().flat_map(|it| &it.status);
-    let are_most = 2 * statuses.filter(|it| it.caught_up).count() > surveyed.cluster.edges.len();
+    let edge_count = surveyed.cluster.edges.len();
     let (edges, profile) = (surveyed.cluster.edges.into_iter(), &surveyed.profile);
     let mut answering = Vec::from_iter(edges.filter_map(|it| Some((it.edge.into(), it.status?))));
     // One that is catching up may know only the file that it was started with.
@@ -207,7 +212,7 @@ fn gather(given: &Profile) -> Result<Gathered> {
     }
     Ok(Gathered {
         versions,
-        lacks_a_minority: are_most && !are_all,
+        are_all: answering.len() == edge_count,
         seat: first,
         reach: surveyed.profile,
     })
@@ -235,8 +240,8 @@ fn describe(proposal: &Proposal, base: VersionId, is_new: bool) -> String {
             check::changes_text(&proposal.changes)
         ),
         false if proposal.version != base => format!(
-            "This file is version {base} already. It becomes {}, to outrank any file that only the \
-             silent edges have.",
+            "This file is version {base} already. It becomes {}, to outrank the last file that \
+             was applied from here, which silent edges may have.",
             proposal.version
         ),
         false => format!("This file is version {base} already."),

@@ -6,6 +6,7 @@ mod connection;
 mod console;
 mod digest;
 mod follow;
+mod last_applied;
 mod read;
 mod rows;
 pub mod schema;

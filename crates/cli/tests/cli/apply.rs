@@ -223,20 +223,18 @@ fn a_plan_is_printed_an_unsafe_file_is_refused_and_a_version_outlives_restarts()
     cluster.kill(2);
     let applied = apply(&desk, &widened());
     assert_eq!((&applied["edges"], &applied["silent"]), (&json!([0, 1]), &json!([2])));
-    // The silent edge may have superseded it, so it gets another number.
-    let reaffirmed = applied["version"].as_str().unwrap().replacen("2-", "4-", 1);
-    assert_eq!(apply(&desk, &widened())["version"], reaffirmed);
+    // A repetition must not outrank what the silent edge takes meanwhile.
+    assert_eq!(apply(&desk, &widened())["version"], applied["version"]);
     desk.run("write add clicks 1 --amount 4");
-    // A minority must not outrank what the others take meanwhile.
     cluster.kill(1);
     desk.fails("apply new.sql", "has not spread");
-    assert_eq!(desk.json("apply new.sql --dry-run")["version"], reaffirmed);
+    assert_eq!(desk.json("apply new.sql --dry-run")["version"], applied["version"]);
     drop(cluster);
 
     // Each edge is started with the first file again.
     let _cluster = desk.up(3);
     desk.run("status --wait 60");
     assert_eq!(desk.json("read clicks 1 --at 2")["rows"][0]["count"], 4);
-    assert_eq!(apply(&desk, &widened())["version"], reaffirmed);
+    assert_eq!(apply(&desk, &widened())["version"], applied["version"]);
     desk.fails("apply app.sql", "is missing from the new file");
 }

@@ -54,10 +54,11 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    /// Gives a file that is in force already a new number, since a silent edge may have superseded it.
-    /// It passes the number that such an edge would have taken, whose file so becomes the rival.
-    pub fn reaffirm(&mut self) {
-        self.version.number = self.version.number.saturating_add(2);
+    /// Ranks it above a version that was applied `earlier`, and that only silent edges may have.
+    pub fn outrank(&mut self, earlier: VersionId) {
+        let is_another = earlier.digest != self.version.digest;
+        let least = earlier.number.saturating_add(is_another.into());
+        self.version.number = self.version.number.max(least);
         self.versions.0.entry(self.version.digest).and_modify(|it| it.number = self.version.number);
     }
 }
