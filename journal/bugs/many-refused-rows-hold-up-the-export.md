@@ -6,6 +6,8 @@
 
 **Cause.** Halving takes about eight round trips for each refused row, under the exporters' lock.
 
-**Fix.** None yet. The halving could run in the server.
+**Fix.** Once a statement is refused, the halving runs in the server, in one `DO` block for each 1,000 rows. Cells travel as hexadecimal, and are decoded only when their row is tried, since a letter outside the database's encoding would fail the whole block.
 
-**Tests.** `refused-rows-hold-up-the-export`, which is expected to fail.
+**Tests.** `refused-rows-hold-up-the-export`, which now ends in 7 s, and the three cases `export-stopped-*`.
+
+**Cost.** To set rows aside, the exporter's role needs `plpgsql`, as it does to start. PostgreSQL's log no longer has each refusal, but `driftwood_export_refused` does.

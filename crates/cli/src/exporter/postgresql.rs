@@ -171,9 +171,7 @@ impl Transaction for Connection {
 /// A value as PostgreSQL reads it. No two values of a type have the same text.
 fn text(value: &Value) -> String {
     match value {
-        Value::Bytes(bytes) => {
-            bytes.iter().fold("\\x".to_owned(), |hex, it| hex + &format!("{it:02x}"))
-        }
+        Value::Bytes(bytes) => format!("\\x{}", sql::hex(bytes)),
         // PostgreSQL's text cannot hold a NUL, and any device could stop the export with one.
         Value::Text(text) => text.replace('␀', "␀␀").replace('\0', "␀0"),
         _ => match value_to_json(value) {

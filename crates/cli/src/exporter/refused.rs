@@ -6,7 +6,7 @@
 use anyhow::Result;
 use driftwood_flow::Relation;
 use driftwood_postgres::Connection;
-use postgres::{Statement, error::DbError, types::ToSql};
+use postgres::{error::DbError, types::ToSql};
 
 use super::sql;
 
@@ -16,8 +16,10 @@ pub const CREATE_TABLE: &str = "CREATE TABLE driftwood_export_refused (
     number BIGINT, tally TEXT, cells TEXT NOT NULL, cause TEXT NOT NULL,
     PRIMARY KEY (tally, number))";
 
-/// How many of a tally's rows one transaction tries again. Each may take a few round trips.
+/// How many of a tally's rows one transaction tries again.
 pub const RETRIED_AT_ONCE: u64 = 200;
+/// How many rows the server sifts in one statement. It finds an array's element by walking to it.
+const SIFTED_AT_ONCE: usize = 1000;
 /// The SQLSTATEs that one row can cause: a bad value, a constraint, a view's check, a limit, or a trigger.
 /// The first is for a key that comes twice in one statement, as among rows that are tried again.
 const ROW_STATES: [&str; 6] = ["21", "22", "23", "44", "54", "P0"];
@@ -30,7 +32,18 @@ pub fn merge_or_keep(database: &mut Connection, tally: &Relation, rows: &[Cells]
     let arrays = (1..).zip(&tally.columns).map(|(n, it)| format!("${n}::text[]::{}[]", it.ty));
     let source = format!("SELECT * FROM unnest({})", sql::list(arrays));
     let upsert = database.prepare(&sql::upsert(tally, &source))?;
-    bisect(database, tally, &upsert, rows)
+    let column = |at: usize| Vec::from_iter(rows.iter().map(|row| row.get(at)));
+    let columns = Vec::from_iter((0..tally.columns.len()).map(column));
+    let columns = Vec::from_iter(columns.iter().map(|it| it as &(dyn ToSql + Sync)));
+    database.batch_execute("SAVEPOINT merging")?;
+    match database.execute(&upsert, &columns) {
+        Ok(_) => database.batch_execute("RELEASE merging"),
+        Err(error) if as_refusal(&error).is_some() => {
+            database.batch_execute("ROLLBACK TO merging; RELEASE merging")?;
+            rows.chunks(SIFTED_AT_ONCE).try_for_each(|it| database.batch_execute(&sift(tally, it)?))
+        }
+        Err(error) => Err(error),
+    }
 }
 
 /// Tries the rows that have waited longest since their last try.
@@ -57,31 +70,47 @@ pub fn as_refusal(error: &anyhow::Error) -> Option<&DbError> {
     refusal.filter(|it| ROW_STATES.iter().any(|class| it.code().code().starts_with(class)))
 }
 
-fn bisect(
-    database: &mut Connection,
-    tally: &Relation,
-    upsert: &Statement,
-    rows: &[Cells],
-) -> Result<()> {
-    let column = |at: usize| Vec::from_iter(rows.iter().map(|row| row.get(at)));
-    let columns = Vec::from_iter((0..tally.columns.len()).map(column));
-    let columns = Vec::from_iter(columns.iter().map(|it| it as &(dyn ToSql + Sync)));
-    database.batch_execute("SAVEPOINT merging")?;
-    let Err(error) = database.execute(upsert, &columns) else {
-        return database.batch_execute("RELEASE merging");
+/// A statement that merges `rows`, and sets aside those that fail, which it finds by halving.
+/// That is done in the server, so that a refused row costs no round trip.
+fn sift(tally: &Relation, rows: &[Cells]) -> Result<String> {
+    let width = tally.columns.len();
+    let line = |row: &Cells| {
+        let cells = (0..width).map(|at| row.get(at).map_or("NULL".into(), |it| quoted_hex(it)));
+        Ok(format!("{{{}}}", sql::list(cells.chain([quoted_hex(&ascii_json(row)?)]))))
     };
-    let Some(refusal) = as_refusal(&error) else { return Err(error) };
-    database.batch_execute("ROLLBACK TO merging; RELEASE merging")?;
-    if let [row] = rows {
-        let keep = format!(
-            "INSERT INTO {TABLE} (number, tally, cells, cause)
-            SELECT coalesce(max(number), 0) + 1, $1::text, $2::text, $3::text FROM {TABLE} WHERE tally = $1"
-        );
-        return database
-            .execute(&keep, &[&tally.name, &ascii_json(row)?, &refusal.message()])
-            .map(drop);
-    }
-    rows.chunks(rows.len().div_ceil(2)).try_for_each(|half| bisect(database, tally, upsert, half))
+    let lines = rows.iter().map(line).collect::<Result<Vec<_>>>()?.join(",");
+    // A cell is decoded only when its row is tried, since the database's encoding may lack a letter.
+    let cell = |row, at| format!("convert_from(decode(lines[{row}][{at}], 'hex'), 'UTF8')");
+    let values = (1..).zip(&tally.columns).map(|(at, it)| format!("{}::{}", cell("n", at), it.ty));
+    let source = format!("SELECT {} FROM generate_series(low, ends[1]) n", sql::list(values));
+    let (upsert, json, name) = (sql::upsert(tally, &source), cell("low", width + 1), &tally.name);
+    let refusal = ROW_STATES.map(|class| format!("SQLSTATE '{class}000'")).join(" OR ");
+    Ok(format!(
+        "DO $$ #variable_conflict use_column
+        DECLARE
+            lines text[] := '{{{lines}}}';
+            low int := 1;
+            ends int[] := ARRAY[array_length(lines, 1)];
+            kept bigint := (SELECT coalesce(max(number), 0) FROM {TABLE} WHERE tally = '{name}');
+        BEGIN WHILE low <= ends[1] LOOP
+            BEGIN
+                {upsert};
+            EXCEPTION WHEN {refusal} THEN
+                IF low < ends[1] THEN
+                    ends := (low + ends[1]) / 2 || ends;
+                    CONTINUE;
+                END IF;
+                kept := kept + 1;
+                INSERT INTO {TABLE} (number, tally, cells, cause) VALUES (kept, '{name}', {json}, SQLERRM);
+            END;
+            low := ends[1] + 1;
+            ends := ends[2:];
+        END LOOP; END $$"
+    ))
+}
+
+fn quoted_hex(text: &str) -> String {
+    format!("\"{}\"", sql::hex(text.as_bytes()))
 }
 
 /// JSON that a database of any encoding can hold.

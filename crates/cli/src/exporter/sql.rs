@@ -53,6 +53,10 @@ pub fn list(items: impl Iterator<Item = String>) -> String {
     Vec::from_iter(items).join(", ")
 }
 
+pub fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
 fn key(tally: &Relation) -> String {
     if tally.key_len == 0 { NO_KEY.into() } else { names(&tally.columns[..tally.key_len]) }
 }
