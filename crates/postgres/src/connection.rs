@@ -13,7 +13,6 @@ use std::{
 
 use anyhow::{Error, Result};
 use futures_util::TryStreamExt;
-use rustls::ClientConfig;
 use tokio::{
     runtime::{Builder, Runtime},
     task::JoinSet,
@@ -23,7 +22,6 @@ use tokio_postgres::{
     AsyncMessage, Client, Row, Statement, ToStatement,
     types::{ToSql, Type},
 };
-use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::{CONNECT_TIMEOUT, Database};
 
@@ -200,8 +198,7 @@ async fn in_time<T>(database: &Database, work: impl Future<Output = Result<T>>) 
 
 /// Also gives the task that serves the client. To drop that closes the socket.
 async fn log_in(database: &Database, report: Sender<Error>) -> Result<(Client, JoinSet<()>)> {
-    let tls = MakeRustlsConnect::new(ClientConfig::clone(&database.tls));
-    let (client, mut socket) = database.config.connect(tls).await?;
+    let (client, mut socket) = database.config.connect(database.tls.for_library()).await?;
     let mut task = JoinSet::new();
     task.spawn(async move {
         while let Some(message) = poll_fn(|context| socket.poll_message(context)).await {

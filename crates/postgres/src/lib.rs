@@ -4,18 +4,15 @@
 
 mod connection;
 mod replication;
-mod revocation;
 mod tls;
 mod url;
-mod verifier;
 
-use std::{env, error::Error, fmt, io, path::PathBuf, sync::Arc, time::Duration};
+use std::{env, error::Error, fmt, io, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 pub use connection::{Connection, Doubt};
 pub use replication::{Incoming, Outgoing, Replication, ReplicationError};
-use rustls::ClientConfig;
-use tls::{SslMode, Tls};
+use tls::{Connector, SslMode, Tls};
 use tokio_postgres::{Config, config::Host};
 use url::{Environment, FORM, Url};
 
@@ -29,7 +26,7 @@ const KEEPALIVE_GAP: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub struct Database {
     config: Config,
-    tls: Arc<ClientConfig>,
+    tls: Connector,
 }
 
 impl Database {
@@ -68,7 +65,7 @@ impl Database {
             tls.mode = SslMode::Disable;
         }
         config.ssl_mode(tls.mode.negotiation());
-        Ok(Self { config, tls: tls.client_config()?.into() })
+        Ok(Self { config, tls: tls.connector()? })
     }
 
     /// Whether `text` is meant as a database's URL, and not as a path.
@@ -108,6 +105,7 @@ impl fmt::Display for Database {
 pub fn is_transient(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| {
         cause.is::<Doubt>()
+            || cause.downcast_ref().is_some_and(tls::is_cut_short)
             || cause.downcast_ref().is_some_and(is_transient_query)
             || cause.downcast_ref().is_some_and(ReplicationError::is_transient)
     })
@@ -121,7 +119,6 @@ fn is_transient_query(error: &postgres::Error) -> bool {
     }
 }
 
-/// TLS reports a bad certificate as invalid data.
 fn is_transient_io(error: &io::Error) -> bool {
     error.kind() != io::ErrorKind::InvalidData
 }

@@ -1,21 +1,29 @@
 //! The options about TLS, with the meanings and the default files that libpq gives them.
+//! OpenSSL checks the certificates, as it does for libpq.
 
 use std::{
+    fs,
     path::{Path, PathBuf},
     str::FromStr,
-    sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use rustls::{
-    ClientConfig, RootCertStore, SupportedProtocolVersion,
-    client::WebPkiServerVerifier,
-    crypto::CryptoProvider,
-    pki_types::{CertificateDer, pem::PemObject},
-    version::{TLS12, TLS13},
+use openssl::{
+    error::ErrorStack,
+    nid::Nid,
+    ssl::{
+        self, ConnectConfiguration, Ssl, SslConnector, SslFiletype, SslMethod, SslVerifyMode,
+        SslVersion,
+    },
+    x509::{
+        X509, X509StoreContextRef,
+        store::{X509Lookup, X509Store, X509StoreBuilder},
+        verify::X509VerifyFlags,
+    },
 };
+use postgres_openssl::MakeTlsConnector;
 
-use crate::{revocation, url::Url, verifier::Verifier};
+use crate::url::Url;
 
 /// The value of `sslrootcert` that names the system's authorities, and no file.
 const SYSTEM: &str = "system";
@@ -26,7 +34,15 @@ pub struct Tls {
     pub mode: SslMode,
     roots: Option<PathBuf>,
     revocations: Option<PathBuf>,
-    versions: Vec<&'static SupportedProtocolVersion>,
+    /// The least and the greatest.
+    versions: [SslVersion; 2],
+}
+
+/// Begins sessions of TLS, for both kinds of connection.
+#[derive(Clone)]
+pub struct Connector {
+    settings: SslConnector,
+    checks_name: bool,
 }
 
 /// Each mode asks for all that the one before it does.
@@ -85,58 +101,104 @@ impl Tls {
         Ok(Self { mode, roots, revocations, versions: take_versions(url)? })
     }
 
-    pub fn client_config(&self) -> Result<ClientConfig> {
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is portable")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let verifier = self.verifier(&provider)?;
-        Ok(ClientConfig::builder_with_provider(provider)
-            .with_protocol_versions(&self.versions)?
-            .dangerous()
-            .with_custom_certificate_verifier(Arc::new(verifier))
-            .with_no_client_auth())
+    pub fn connector(&self) -> Result<Connector> {
+        let mut settings = SslConnector::builder(SslMethod::tls_client())?;
+        settings.set_min_proto_version(Some(self.versions[0]))?;
+        settings.set_max_proto_version(Some(self.versions[1]))?;
+        match self.trusted()? {
+            Some(store) => settings.set_cert_store(store),
+            None => settings.set_verify(SslVerifyMode::NONE),
+        }
+        Ok(Connector { settings: settings.build(), checks_name: self.mode == SslMode::VerifyFull })
     }
 
-    fn verifier(&self, provider: &Arc<CryptoProvider>) -> Result<Verifier> {
-        let algorithms = provider.signature_verification_algorithms;
-        let checks_name = self.mode == SslMode::VerifyFull;
+    /// What a certificate is checked against. `None` takes any.
+    fn trusted(&self) -> Result<Option<X509Store>> {
+        let mut store = X509StoreBuilder::new()?;
         // As in libpq, the chain is checked in every mode once there is a file of roots.
-        let roots: Vec<CertificateDer> = match (&self.roots, self.mode) {
-            (_, SslMode::Disable) | (None, SslMode::Prefer | SslMode::Require) => {
-                let (roots, old_lists) = Default::default();
-                return Ok(Verifier { chain: None, roots, old_lists, checks_name, algorithms });
+        match (&self.roots, self.mode) {
+            (_, SslMode::Disable) | (None, SslMode::Prefer | SslMode::Require) => return Ok(None),
+            (Some(path), _) => read("sslrootcert", path, |path| {
+                store.add_lookup(X509Lookup::file())?.load_cert_file(path, SslFiletype::PEM)
+            })?,
+            (None, SslMode::VerifyFull) => {
+                let roots = rustls_native_certs::load_native_certs().certs;
+                roots
+                    .iter()
+                    .flat_map(|der| X509::from_der(der))
+                    .try_for_each(|it| store.add_cert(it))?;
             }
-            (Some(path), _) => read_pem("sslrootcert", path)?,
-            (None, SslMode::VerifyFull) => rustls_native_certs::load_native_certs().certs,
             (None, SslMode::VerifyCa) => bail!(
                 "sslmode=verify-ca needs sslrootcert, since the system's authorities vouch for \
                  anybody under some name; give that, or use verify-full"
             ),
-        };
-        let mut store = RootCertStore::empty();
-        store.add_parsable_certificates(roots.iter().cloned());
-        let revocations = self.revocations.as_ref().map(|path| read_pem("sslcrl", path));
-        let lists = revocations.transpose()?.unwrap_or_default();
-        let (lists, old_lists) = match lists.iter().any(revocation::is_version_1) {
-            true => (Vec::new(), lists),
-            false => (lists, Vec::new()),
-        };
-        let chain = WebPkiServerVerifier::builder_with_provider(store.into(), provider.clone())
-            .with_crls(lists)
-            .enforce_revocation_expiration()
-            .build()
-            .context("cannot check certificates by sslrootcert and sslcrl")?;
-        Ok(Verifier { chain: Some(chain), roots, old_lists, checks_name, algorithms })
+        }
+        if let Some(path) = &self.revocations {
+            read("sslcrl", path, |path| {
+                store.add_lookup(X509Lookup::file())?.load_crl_file(path, SslFiletype::PEM)?;
+                store.set_flags(X509VerifyFlags::CRL_CHECK | X509VerifyFlags::CRL_CHECK_ALL)
+            })?;
+        }
+        Ok(Some(store.build()))
     }
 }
 
-fn read_pem<T: PemObject>(option: &str, path: &Path) -> Result<Vec<T>> {
-    let read = T::pem_file_iter(path).and_then(Iterator::collect);
-    let items: Vec<T> = read.with_context(|| format!("cannot read {option} {}", path.display()))?;
-    ensure!(!items.is_empty(), "{option} {} has nothing of its kind in PEM", path.display());
-    Ok(items)
+impl Connector {
+    pub fn for_library(&self) -> MakeTlsConnector {
+        let (mut maker, connector) = (MakeTlsConnector::new(self.settings.clone()), self.clone());
+        maker.set_callback(move |session, host| {
+            connector.expect_host(session, host);
+            Ok(())
+        });
+        maker
+    }
+
+    pub fn session(&self, host: &str) -> Result<Ssl, ErrorStack> {
+        let mut session = self.settings.configure()?;
+        self.expect_host(&mut session, host);
+        session.into_ssl(host)
+    }
+
+    fn expect_host(&self, session: &mut ConnectConfiguration, host: &str) {
+        session.set_verify_hostname(self.checks_name);
+        let (mode, host) = (session.verify_mode(), host.to_owned());
+        session.set_verify_callback(mode, move |has_passed, check| {
+            has_passed || is_met_by_common_name(check, &host)
+        });
+    }
 }
 
-fn take_versions(url: &mut Url) -> Result<Vec<&'static SupportedProtocolVersion>> {
+/// Whether the failed `check` is that of the host's name, and libpq would pass it. OpenSSL looks only
+/// at `subjectAltName`. In a certificate without one, libpq takes the first common name.
+fn is_met_by_common_name(check: &X509StoreContextRef, host: &str) -> bool {
+    const HOSTNAME_MISMATCH: i32 = 62;
+    const IP_ADDRESS_MISMATCH: i32 = 64;
+    let plain = check.current_cert().filter(|it| it.subject_alt_names().is_none());
+    let name = plain.and_then(|it| it.subject_name().entries_by_nid(Nid::COMMONNAME).next());
+    [HOSTNAME_MISMATCH, IP_ADDRESS_MISMATCH].contains(&check.error().as_raw())
+        && name.is_some_and(|it| it.data().as_slice().eq_ignore_ascii_case(host.as_bytes()))
+}
+
+/// Whether the connection ended during the handshake, though neither side had refused the other.
+pub fn is_cut_short(error: &ssl::Error) -> bool {
+    const UNEXPECTED_EOF_WHILE_READING: i32 = 294;
+    error.ssl_error().is_none_or(|stack| {
+        stack.errors().iter().any(|it| it.reason_code() == UNEXPECTED_EOF_WHILE_READING)
+    })
+}
+
+/// The bindings panic on a path that has a NUL or is not UTF-8, so `load` gets no such path.
+fn read(
+    option: &str,
+    path: &Path,
+    load: impl FnOnce(&str) -> Result<(), ErrorStack>,
+) -> Result<()> {
+    let path = path.to_string_lossy();
+    fs::File::open(&*path).with_context(|| format!("cannot read {option} {path}"))?;
+    load(&path).with_context(|| format!("{option} {path} has nothing of its kind in PEM"))
+}
+
+fn take_versions(url: &mut Url) -> Result<[SslVersion; 2]> {
     let rank = |name: &str| VERSION_NAMES.iter().position(|it| it.eq_ignore_ascii_case(name));
     let mut bound = |option, default| {
         let name = url.take(option).filter(|name| !name.is_empty());
@@ -145,8 +207,8 @@ fn take_versions(url: &mut Url) -> Result<Vec<&'static SupportedProtocolVersion>
     };
     let least = bound("ssl_min_protocol_version", "TLSv1.2")?;
     let allowed = Some(least)..=Some(bound("ssl_max_protocol_version", "TLSv1.3")?);
-    let known = [("TLSv1.2", &TLS12), ("TLSv1.3", &TLS13)].into_iter();
+    let known = [("TLSv1.2", SslVersion::TLS1_2), ("TLSv1.3", SslVersion::TLS1_3)].into_iter();
     let versions = Vec::from_iter(known.filter(|it| allowed.contains(&rank(it.0))).map(|it| it.1));
     ensure!(!versions.is_empty(), "the bounds on the version of TLS allow neither 1.2 nor 1.3");
-    Ok(versions)
+    Ok([versions[0], versions[versions.len() - 1]])
 }

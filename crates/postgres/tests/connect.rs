@@ -1,6 +1,13 @@
 //! Connecting to a real server.
 
-use std::{collections::BTreeMap, fs, process::Command};
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{Read, Write},
+    net::TcpListener,
+    process::Command,
+    thread,
+};
 
 use driftwood_postgres::{Database, Replication, is_transient};
 use driftwood_testkit::{Postgres, eventually};
@@ -124,6 +131,31 @@ fn a_killed_server_is_worth_waiting_for_and_a_wrong_password_is_not() {
     assert!(is_transient(&is_encrypted(&server.url()).unwrap_err()));
     server.restart();
     assert_eq!(server.client().query_one("SELECT n FROM t", &[]).unwrap().get::<_, i32>(0), 7);
+}
+
+#[test]
+fn a_server_that_dies_during_the_handshake_is_worth_waiting_for() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("postgres://me@{}/x?sslmode=require", listener.local_addr().unwrap());
+    // To leave bytes unread resets the connection, and to read all just ends it.
+    thread::spawn(move || {
+        for (socket, bytes) in listener.incoming().zip([1, 1, 1 << 16, 1 << 16]) {
+            let mut socket = socket.unwrap();
+            socket.read_exact(&mut [0; 8]).unwrap();
+            socket.write_all(b"S").unwrap();
+            assert_ne!(socket.read(&mut vec![0; bytes]).unwrap(), 0);
+        }
+    });
+    let database = Database::from_url(&url).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    for _ in 0..2 {
+        let ordinary = database.connect().err().unwrap();
+        let replication = runtime.block_on(Replication::open(&database)).err().unwrap();
+        assert!(
+            is_transient(&ordinary) && replication.is_transient(),
+            "{ordinary:?} {replication:?}"
+        );
+    }
 }
 
 #[test]

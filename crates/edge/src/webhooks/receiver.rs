@@ -89,14 +89,12 @@ fn sign(secret: &[u8], Event { key, body }: &Event, timestamp: i64) -> String {
 
 /// Only the kind of an error, since its own text may name the host.
 fn describe(error: &ureq::Error) -> String {
-    const TLS: &str = "TLS failed; the system's CAs must vouch for the receiver's certificate";
     match error {
         ureq::Error::Timeout(_) => format!("no answer in {} s", ATTEMPT_TIME_MAX.as_secs()),
         ureq::Error::HostNotFound => "the receiver's name was not found".into(),
-        ureq::Error::Tls(_) | ureq::Error::Rustls(_) => TLS.into(),
-        ureq::Error::Io(it) if it.get_ref().is_some_and(|it| it.is::<rustls::Error>()) => {
-            TLS.into()
-        }
+        ureq::Error::Tls(why) => format!(
+            "TLS failed; the system's CAs must vouch for the receiver's certificate ({why})"
+        ),
         ureq::Error::Io(it) => format!("cannot reach the receiver: {}", it.kind()),
         _ => "the receiver or the proxy gave no valid answer".into(),
     }

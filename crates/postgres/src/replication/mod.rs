@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use self::socket::Socket;
-use crate::{CONNECT_TIMEOUT, Database, is_transient_io, is_transient_state};
+use crate::{CONNECT_TIMEOUT, Database, is_transient_io, is_transient_state, tls};
 
 /// The tag of `CopyBothResponse`, which the library cannot parse.
 const COPY_BOTH: u8 = b'W';
@@ -41,9 +41,12 @@ pub struct Outgoing(WriteHalf<Box<dyn Socket>>);
 /// Why a [`Replication`] cannot be used any more.
 #[derive(Debug, thiserror::Error)]
 pub enum ReplicationError {
-    /// The network or TLS has failed, or a message is malformed.
+    /// The network has failed, or a message is malformed.
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// The handshake of TLS has failed.
+    #[error("error performing TLS handshake (certificate: {1})")]
+    Tls(#[source] openssl::ssl::Error, openssl::x509::X509VerifyResult),
     /// The server has reported an error.
     #[error("{message} (SQLSTATE {state})")]
     Server {
@@ -168,6 +171,7 @@ impl ReplicationError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Io(error) => is_transient_io(error),
+            Self::Tls(error, _) => tls::is_cut_short(error),
             Self::Server { state, .. } => is_transient_state(state),
             Self::Unsuited(_) => false,
         }

@@ -1,22 +1,17 @@
 //! The socket under a replication connection, with TLS as `sslmode` asks.
 
-use std::io;
+use std::{io, pin::Pin};
 
 use bytes::BytesMut;
+use openssl::{hash::MessageDigest, nid::Nid, x509::X509};
 use postgres::config::{Host, SslMode};
 use postgres_protocol::message::frontend;
-use ring::digest::{SHA256, SHA384, SHA512, digest};
-use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
 };
-use tokio_rustls::TlsConnector;
-use x509_cert::{
-    Certificate,
-    der::{Decode, oid::db::rfc5912 as oid},
-};
+use tokio_openssl::SslStream;
 
 use super::{ReplicationError, Result};
 use crate::{Database, KEEPALIVE_GAP};
@@ -44,9 +39,11 @@ pub async fn open(database: &Database) -> Result<(Box<dyn Socket>, Option<Vec<u8
     if !agree_on_tls(&mut socket, config.get_ssl_mode()).await? {
         return Ok((Box::new(socket), None));
     }
-    let name = ServerName::try_from(name.clone()).map_err(io::Error::other)?;
-    let socket = TlsConnector::from(database.tls.clone()).connect(name, socket).await?;
-    let hash = socket.get_ref().1.peer_certificates().and_then(|chain| hash(chain.first()?));
+    let secured = database.tls.session(name).and_then(|session| SslStream::new(session, socket));
+    let mut socket = secured.map_err(io::Error::from)?;
+    let handshake = Pin::new(&mut socket).connect().await;
+    handshake.map_err(|error| ReplicationError::Tls(error, socket.ssl().verify_result()))?;
+    let hash = socket.ssl().peer_certificate().and_then(hash);
     Ok((Box::new(socket), hash))
 }
 
@@ -66,14 +63,12 @@ async fn agree_on_tls(socket: &mut TcpStream, mode: SslMode) -> Result<bool> {
     }
 }
 
-/// `tls-server-end-point` of RFC 5929, for the signatures with which ordinary connections bind too.
-fn hash(certificate: &[u8]) -> Option<Vec<u8>> {
-    let algorithm = match Certificate::from_der(certificate).ok()?.signature_algorithm.oid {
-        oid::SHA_1_WITH_RSA_ENCRYPTION => &SHA256,
-        oid::SHA_256_WITH_RSA_ENCRYPTION | oid::ECDSA_WITH_SHA_256 => &SHA256,
-        oid::SHA_384_WITH_RSA_ENCRYPTION | oid::ECDSA_WITH_SHA_384 => &SHA384,
-        oid::SHA_512_WITH_RSA_ENCRYPTION => &SHA512,
-        _ => return None,
+/// `tls-server-end-point` of RFC 5929.
+fn hash(certificate: X509) -> Option<Vec<u8>> {
+    let signature = certificate.signature_algorithm().object().nid();
+    let algorithm = match signature.signature_algorithms()?.digest {
+        Nid::MD5 | Nid::SHA1 => Nid::SHA256,
+        other => other,
     };
-    Some(digest(algorithm, certificate).as_ref().into())
+    Some(certificate.digest(MessageDigest::from_nid(algorithm)?).ok()?.to_vec())
 }
