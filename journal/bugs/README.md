@@ -104,6 +104,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A phone with a full disk could not open, sync or write](full-phone-was-stranded.md)
 - [An edge that was retired as gone could not hand over after a rotation](gone-edge-after-a-rotation.md)
 - [A gone edge that knew only retired edges did not hand over](gone-edge-that-knows-nobody.md)
+- [Certificates that `psql` and the system trust were refused](good-certificates-were-refused.md)
 - [An import misnumbered the lines of a CSV file with CRLF](import-line-numbers.md)
 - [Import stored other values than the file meant](import-misread-four-kinds-of-file.md)
 - [A damaged count of commits overflowed](impossible-revision.md)
@@ -168,6 +169,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Pages missed rows, repeated them, or never ended](pages-noted-their-place-by-whole-rows.md)
 - [A phone carries an edit past its token](phone-carried-an-edit-past-its-token.md)
 - [A phone with a right clock went back days](phone-goes-back-days.md)
+- [A phone held the count of every past campaign in memory](phone-held-every-past-count.md)
 - [A phone never tried an address that had once retired](phone-shunned-a-retired-address.md)
 - [A phone took an older SQL file for the cluster's last word](phone-took-an-older-file-for-the-last.md)
 - [A phone's pages give a key twice](phones-pages-give-a-key-twice.md)
@@ -196,6 +198,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A cluster that was restored with an older folder never became ready](restore-with-old-keys.md)
 - [Restored folders lacked parts of the backup](restored-folders-lacked-parts-of-the-backup.md)
 - [Resumed backup holds half a write](resumed-backup-holds-half-a-write.md)
+- [A resumed download fetched the changes twice](resumed-download-fetched-the-changes-twice.md)
 - [`retire` dropped adds that were waiting for a ledger that did not exist yet](retire-after-an-interrupted-seal.md)
 - [Two retirements after an interrupted `grow` left one keeper](retire-left-a-lone-keeper.md)
 - [An edge that was handing over refused the exporter](retiring-edge-refused-the-exporter.md)
