@@ -1,13 +1,15 @@
-# Two writers leave a third edge seconds behind
-
-**Open.**
+# Two writers left a third edge seconds behind
 
 **Who found it.** An independent check of edges.
 
-**How it shows.** While two edges each take about 60 edits a second, a third that is 30 ms away falls up to 8 s behind, and most of its syncs are not current. Nothing is lost.
+**How it showed.** While two edges each took about 60 edits a second, a third that was 30 ms away fell up to 8 s behind, and most of its syncs were not current. Nothing was lost.
 
-**Cause, by reading only.** `edits/fetching.rs` keeps one early answer for each peer, and drops it when the next is early too. With interleaved authors, each peer's answer rests on edits that were asked of the other, so answers are dropped again and again.
+**Cause.** With interleaved authors, each peer's answer rested on edits that had been asked of the other. The edge then asked that peer for those alone. They rested on the first answer in their turn, and took its place. So it went until chance broke the circle.
 
-**A fix to try.** When an answer is early, ask the same peer for its edits and all the earlier ones together, whatever is coming from others. Some edits would then cross twice, so its traffic needs measuring.
+**Fix.** After an early answer, the edge asks that peer for its edits and all the earlier ones together. No answer to that can be early (`edits/fetching.rs`).
 
-**Test.** The case `two-writers-leave-a-third-edge-seconds-behind`, an expected failure and a race.
+**Options.** To keep both answers, and merge them at once, would send nothing twice. But the log would then have them out of order, and the next hop goes by the log.
+
+**Cost.** The edits of an early answer cross twice. We have not measured that traffic.
+
+**Test.** `two-writers-leave-a-third-edge-seconds-behind`.

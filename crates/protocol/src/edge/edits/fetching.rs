@@ -1,8 +1,8 @@
 //! How single edits spread: by name first.
 //!
 //! The edge that takes one tells its links the dots, and the others tell those below them in the tree.
-//! Each asks *one* edge for what it lacks, so an edit crosses to each edge once. A digest in every
-//! hello finds whatever was lost, and the repair is the same question.
+//! Each asks *one* edge for what it lacks, so an edit crosses to each edge once, unless it comes
+//! before an earlier one. A digest in every hello finds whatever was lost, and the repair is the same question.
 //!
 //! Invariant: an edge merges a peer's edit only once it has all that the peer had before that edit.
 //! Otherwise a row that an earlier edit had removed could show after the edit. The peer has all of
@@ -169,12 +169,14 @@ impl Edits {
             }
             source.has = source.has.difference(seen);
             // Two peers may have two edits in opposite orders, so no answer waits for another that waits.
-            let lacking = match &source.early {
-                Some(early) => early.earlier.difference(seen),
-                None => source.has.difference(&waiting),
+            let wanted = match &source.early {
+                Some(early) if coming.covers(&early.earlier.difference(seen)) => continue,
+                // A part of these could rest on the others, and be early in its turn.
+                Some(early) => DotSet::join_all([&early.earlier, &early.dots]).difference(seen),
+                None => source.has.difference(&waiting).difference(&coming),
             };
-            let wanted = lacking.difference(&coming);
-            if coming.merge(&wanted) {
+            if !wanted.is_empty() {
+                coming.merge(&wanted);
                 source.asked = Some((wanted.clone(), io.now + RETRY_MS));
                 io.send(peer, Message::Want(wanted));
             }
