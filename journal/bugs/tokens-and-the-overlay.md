@@ -12,7 +12,17 @@ The bound can still hide this side's adds from the edge's own readers. It cannot
 So an edge is not current from 4 s after its tree has risen under a bound, until the tree overtakes that. The case demanded 151, and now takes "not current" too.
 
 - **Cost:** if a prior has lost every copy while some edge is dead, the edges differ on that count until the dead one is back or retired.
-- **Left:** a restart forgets that the tree has risen under a bound, until it rises again.
+
+An independent check of that fix found two faults. It kept one margin for each cell, over the root, and only in memory.
+
+- `restart-forgets-that-a-bound-hides-adds`: a restarted edge was current again.
+- `edge-is-not-current-after-half-a-split-heals`: the margin shrank when one of two ledgers counted its stamp, though the other's bound stood beside that count, and hid nothing.
+
+Each bound now has its own margin, over what its scope would show without it, and margins are stored (`tree/margins.rs`).
+We looked for a rule that needs no memory. But a heard bound of 101 over a tree of 51 looks the same whether the 51 came before it or after.
+
+- **Cost:** a small record for each cell with a margin, at most once a round. An earlier release ignores it.
+- **Left, by reading:** an edge that hears the bound after the adds, as a wiped one does, sees no margin shrink.
 
 ## `token-of-a-safe-stamp-is-refused-on-its-own-side`
 

@@ -13,7 +13,7 @@
 //! unless a prior counted writes that have since lost every copy, or that are across a split. So what they have
 //! not overtaken stays until no edge is silent. It may hide adds meanwhile, and the edge is then not current.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use driftwood_flow::Combine;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ use super::{
     ledger::Ledgers,
     tree::{ClosedSlots, Entries, Node, Scope, Slot, Tree},
 };
-use crate::{Epoch, LedgerId, Millis, Storage, Updates, batch::BatchId};
+use crate::{Epoch, LedgerId, Storage, Updates, batch::BatchId};
 
 /// A stamp with more prior totals than this, which is 512 KB, has only those of the root.
 const PRIORS_MAX: usize = 1 << 16;
@@ -74,17 +74,6 @@ pub(super) struct OwnAdds {
     prepared: VecDeque<(BatchId, Baseline)>,
     prepared_priors: usize,
     unsafe_levels: UnsafeLevels,
-    /// As of the last round.
-    margins: BTreeMap<Slot, Margin>,
-    hiding_since: Option<Millis>,
-}
-
-/// By how much reads of a sum stand above the tree.
-#[derive(Clone, Copy, Default)]
-struct Margin {
-    amount: u64,
-    /// When the tree first rose by more than reads did. The bound may count that rise, or hide it.
-    shrunk_at: Option<Millis>,
 }
 
 /// Levels in the overlay that are safe once the first `batches` that this edge took are.
@@ -193,25 +182,6 @@ impl Baseline {
 impl OwnAdds {
     pub fn forget(&mut self, closed: &ClosedSlots) {
         self.unsafe_levels.levels.retain(|&(slot, _)| !closed.contains(slot));
-        self.margins.retain(|&slot, _| !closed.contains(slot));
-    }
-
-    /// Since when some bound may have hidden adds that the tree has.
-    pub fn hiding_since(&self) -> Option<Millis> {
-        self.hiding_since
-    }
-
-    fn measure_margins(&mut self, tree: &Tree, now: Millis) {
-        let before = std::mem::take(&mut self.margins);
-        for (slot, shown) in
-            tree.shown_beyond().filter(|it| tree.cells.combine(it.0) == Combine::Sum)
-        {
-            let (amount, old) =
-                (shown - tree.total_at(slot), before.get(&slot).copied().unwrap_or_default());
-            let shrunk_at = old.shrunk_at.or((amount < old.amount).then_some(now));
-            self.margins.insert(slot, Margin { amount, shrunk_at });
-        }
-        self.hiding_since = self.margins.values().filter_map(|it| it.shrunk_at).min();
     }
 
     /// Notes a stamp that has just been prepared here, as it will most likely be committed here too.
@@ -335,7 +305,7 @@ impl OwnAdds {
         io: &mut Io,
     ) {
         tree.send_levels(io);
-        self.measure_margins(tree, io.now);
+        tree.measure_margins(io.now, io.disk);
         if !tree.has_overlay() || ledgers.awaits_overlaid() {
             return;
         }

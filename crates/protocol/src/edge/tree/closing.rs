@@ -49,6 +49,7 @@ impl Tree {
     ) -> Option<ClosedSlots> {
         self.cells.set_date(agreed);
         self.overlay.forget_closed(&self.cells, disk);
+        self.margins.forget_closed(&self.cells, disk);
         self.forget_closed_contests(disk);
         let closed = self.cells.free_closed()?;
         let sum: u128 = closed.slots.iter().map(|&slot| u128::from(self.total_at(slot))).sum();

@@ -15,6 +15,7 @@ mod contests;
 mod entries;
 mod floor;
 mod levels;
+mod margins;
 mod numbers;
 mod overlay;
 mod reports;
@@ -38,6 +39,7 @@ pub(super) use contests::Evidence;
 use driftwood_flow::Combine;
 pub(crate) use entries::Entries;
 use levels::Flood;
+use margins::Margins;
 use overlay::Overlay;
 pub(super) use overlay::Scope;
 pub(super) use reports::{Report, Reports, Watch};
@@ -79,6 +81,7 @@ pub(super) struct Tree {
     /// The slots at which the root or the overlay has risen since the views last emptied this.
     pub risen: SlotSet,
     overlay: Overlay,
+    margins: Margins,
     flood: Flood,
     contests: Contests,
     shares: Shares,
@@ -98,6 +101,7 @@ impl Tree {
             shape: Shape::new(layout, tuning.fan_out),
             floor: floor::load(&mut cells, disk)?,
             overlay: Overlay::open(&mut cells, disk)?,
+            margins: Margins::default(),
             contests: Contests::default(),
             flood: Flood::default(),
             shares: Shares::default(),
@@ -118,6 +122,7 @@ impl Tree {
         };
         tree.lay_out(me);
         tree.overlay.slots().for_each(|slot| tree.risen.insert(slot));
+        tree.margins = Margins::open(&tree.cells, |slot| tree.overlay.has(slot), disk)?;
         tree.load_contests(disk)?;
         tree.load(disk).map(|()| tree)
     }

@@ -127,6 +127,10 @@ impl Overlay {
         self.bounds.is_empty()
     }
 
+    pub fn has(&self, slot: Slot) -> bool {
+        self.bounds.contains_key(&slot)
+    }
+
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
         self.bounds.keys().copied()
     }
@@ -173,6 +177,16 @@ impl Tree {
 
     /// The total of `scope`, as it would be if each bound were in its node.
     pub fn shown_in(&self, scope: Scope, slot: Slot) -> u64 {
+        self.weigh_bounds(scope, slot, |_, _| {})
+    }
+
+    /// The same. It tells `note` of each bound that raises its node, and by how much.
+    pub(super) fn weigh_bounds(
+        &self,
+        scope: Scope,
+        slot: Slot,
+        mut note: impl FnMut(Scope, u64),
+    ) -> u64 {
         #[derive(Default)]
         struct Raise {
             bound: u64,
@@ -180,7 +194,8 @@ impl Tree {
             from_children: u64,
         }
         let mut raises = BTreeMap::<usize, Raise>::new();
-        for (scope, bound) in self.overlay.bounds.get(&slot).into_iter().flatten() {
+        let bounds = self.overlay.bounds.get(&slot).into_iter().flatten();
+        for (scope, bound) in bounds.clone() {
             let raise = raises.entry(self.place_of(*scope)).or_default();
             raise.bound = raise.bound.max(bound.total());
         }
@@ -189,7 +204,13 @@ impl Tree {
         while let Some((place, Raise { bound, from_children })) = raises.pop_first() {
             let node = &self.nodes[place];
             let total = node.values.get(slot);
-            let shown = total.max(bound).max(node.sums.get(slot).saturating_add(from_children));
+            let beneath = total.max(node.sums.get(slot).saturating_add(from_children));
+            for (scope, bound) in bounds.clone() {
+                if bound.total() > beneath && self.place_of(*scope) == place {
+                    note(*scope, bound.total() - beneath);
+                }
+            }
+            let shown = beneath.max(bound);
             if place == wanted {
                 return shown;
             }
