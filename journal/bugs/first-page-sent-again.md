@@ -1,4 +1,4 @@
-# Open: a keeper that is catching up is sent a page of batches that it has
+# A keeper that was catching up was sent batches that it had
 
 **How it showed.** Seed 97502370 of `sim --changes --slow-links`, on links of 10 KB/s, failed with "batches are stuck". No answer was wrong, and given 2 s more it agrees.
 That is 32 s after its last change of the layout, and 60 s after its last fault had healed. We logged each message, and the batches in each answer.
@@ -11,9 +11,13 @@ That is 32 s after its last change of the layout, and 60 s after its last fault 
 **Cause.** A question names the batches that the asker holds only [from the second page on](slow-to-let-go.md). So each mate and carrier sends its first page whole, which is up to 2 MB, and again under each layout.
 It needs no change of the layout: in a script, one power loss had 474 KB sent again to a keeper that had all of it.
 
-**Not fixed.** We found it after the last fixes. In `Peer::ask`, `held` can be taken from `carried_from`, and not from `next_carried`. With that from the last layout on, this history agreed in 18 s, and the script passed.
-With it from the healing on, seed 97510122 passed too, and 97500088 did not. We ran no other tests on it. Each first question would grow by about 22 bytes for each batch held, up to 100 KB, even to an edge that carries none.
+A wiped keeper was also sent each batch twice on one link. The answer waited at the barrier until its own batches had been delivered by the usual way, and then went whole: 2.9 MB for a backlog of 1.4.
 
-We cannot tell whether seed 27000146, whose batches were once stuck, met this.
+**Fix** (`ledger/replication/paging.rs`). A first question names as many held batches as fit one piece, and counts the rest. Among those, a page brings no more bytes than it would take to name them, and the next question does.
+To name all at once would cost up to 100 KB for each peer, though most carry nothing. An answer drops the batches that its receiver has confirmed by the time it leaves, and none is delivered while it is in a long answer.
 
-**Test.** `known_issue_a_keeper_in_doubt_is_sent_the_first_page_of_its_own_backlog`.
+**Wrong guess.** We took this for the whole cause of the long delays. With it fixed, four of eight known seeds still did not end in 90 s: see [the answers that filled the links](slow-to-let-go.md#answers-filled-the-links).
+
+**Tests.** `a_keeper_in_doubt_is_sent_no_page_of_its_own_backlog` and `a_wiped_keeper_is_sent_a_backlog_once_on_each_slow_link`.
+
+**Cost.** Up to about 15 KB in each first question of an edge that holds a backlog, and one more round trip if it holds more than those name. A peer of `2c0f1acd` honours the names, but not the count.

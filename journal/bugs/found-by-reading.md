@@ -23,8 +23,12 @@ A [carrier's total that stands above a seal](lost-totals-that-still-hide-adds.md
 ## The seventeenth dead edge
 
 Of 30 edges, 17 had been dead for a minute when two mates were wiped. Both waited for the last of the 17. With 16 dead they waited for none, and so it was among 45 and 60 edges.
-A hello lists only the 16 silent edges with the lowest numbers (`links/silences.rs`), so the others are never left out. Hellos could list them in turns.
-*Test:* `known_issue_two_wiped_edges_wait_for_the_seventeenth_dead_one`.
+A hello listed only the 16 silent edges with the lowest numbers (`links/silences.rs`), so the others were never left out. Nor was an edge all of whose neighbours had died with it.
+
+**Fixed.** Beyond those 16, a hello has a byte for each seat. An edge that has given up its search for a contact in a subtree reports all of that subtree there.
+To list them in turns would have made edges of `2c0f1acd` leave them out and take them back in each round.
+*Test:* `two_wiped_edges_wait_for_no_edge_that_died_long_before_however_many_did`.
+*Cost:* up to 300 bytes in each hello among 300 edges, during a large split. Edges of `2c0f1acd` pass on only 16.
 
 ## A keeper that never started
 

@@ -1,4 +1,4 @@
-# Open: on a slow link, a change of the layout delays an edge that is catching up
+# On a slow link, a change of the layout delayed an edge that was catching up
 
 *The hellos are now paced, and both tests are scripts: see [seeds to scripts](../seeds-to-scripts.md).*
 
@@ -11,10 +11,14 @@ A backlog of such messages, a fifth of them duplicated, drew 670 hellos in 2 s. 
 **Answers.** In seed 97510122 a `grow` had not ended 90 s after healing, and it did about 15 s later. It waited for a replaced edge, whose link from a mate was full for most of that time.
 The layout changed five times, and an edge that is catching up asks afresh under each, since a peer vouches only under one layout. We infer that most of those bytes were sent twice.
 In seed 97502370 we saw nine answers thrown away so. They were large for [another reason](first-page-sent-again.md).
-*Test:* `known_issue_an_edge_on_a_slow_link_catches_up_afresh_under_each_layout`. A fix would keep the data of an answer that a new layout has voided.
 
-**Not fixed.** We found both after the last fixes, and tried neither. Both tests replay seeds, so any change to the edges' messages will need new ones.
-Three of 5,000 such histories fail, and four did at `99c08da`, before the last fixes. Neither path is new.
+**Fix** (`edge/outdated.rs`). The asker remembers its open questions, and takes the edits and batches of their replies, though the era has changed. Such a reply counts as no answer.
+The peer that was sending keeps its turn. It finishes a page, and an answer if what is left of that is less than its edits and batches.
+We did not keep a mate's book from such an answer. A keeper that has a book without having covered its mate is a state that no rule was written for. So a large book is still fetched afresh.
+
+**Test.** `what_an_edge_on_a_slow_link_has_fetched_outlives_new_layouts`. One change used to double the 2.2 MB that were sent. Three now add under 1%.
+
+**Cost.** A flag in each question. If either end is of `2c0f1acd`, the edge begins afresh as before.
 
 ## At an earlier commit
 

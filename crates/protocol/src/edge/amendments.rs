@@ -18,8 +18,8 @@ use super::{
     tuning::DETOUR_MS,
 };
 use crate::{
-    Charter, EdgeId, Election, Endorsement, Layout, LedgerId, OpenError, Refusal, Response, Stage,
-    Storage, Version, Versions, storage::Space, stored,
+    Charter, EdgeId, Election, Endorsement, LedgerId, OpenError, Refusal, Response, Stage, Storage,
+    Version, Versions, storage::Space, stored,
 };
 
 /// How many digests of lesser charters are remembered. Forgetting one costs a needless fetch.
@@ -211,7 +211,7 @@ impl Edge {
         }
         if before.seating() != self.charter().seating() {
             self.state.amendments.subsumed_eras.clear();
-            self.begin_era(&before.layout, now, disk);
+            self.begin_era(&before, now, disk);
         }
     }
 
@@ -368,7 +368,8 @@ impl Edge {
     }
 
     /// Takes up the new layout, and forgets what peers said under the one `before`.
-    fn begin_era(&mut self, before: &Layout, now: Millis, disk: &mut dyn Storage) {
+    fn begin_era(&mut self, before: &Charter, now: Millis, disk: &mut dyn Storage) {
+        let (era_before, before) = (before.era(), &before.layout);
         let Self { identity, state, .. } = self;
         let (charter, me) = (state.amendments.charter.clone(), identity.seat);
         let layout = &charter.layout;
@@ -407,7 +408,7 @@ impl Edge {
         self.currency.begin_era();
         // So a retired edge stops only once two keepers have the layout that lets it.
         self.recipients = Recipients::default();
-        self.catch_up.begin_again();
+        self.catch_up.begin_again(era_before, &self.links);
         self.repairs.begin_era(now);
     }
 

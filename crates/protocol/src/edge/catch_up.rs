@@ -20,8 +20,9 @@ use super::{
     identity::Identity,
     incarnation_history::Forebears,
     ledger::Ledgers,
-    links::Neighbours,
-    message::{Answer, Ask, Message, Topic},
+    links::{Links, Neighbours},
+    message::{Answer, Ask, Message, Resting, Topic},
+    outdated::Outdated,
     own_adds::Bounds,
     quorum::Absences,
     tuning::RETRY_MS,
@@ -63,8 +64,16 @@ pub(super) struct CatchUp {
     /// word can come from a copy of the seat's first files, so any edge that knows better overrules it.
     pub is_founding: bool,
     pub gathered: Gathered,
-    /// The nonce of the last question from each peer.
-    asked_by: BTreeMap<EdgeId, u64>,
+    pub outdated: Outdated,
+    asked_by: BTreeMap<EdgeId, Asker>,
+}
+
+/// A peer that has asked this edge.
+struct Asker {
+    /// Of its last question.
+    nonce: u64,
+    /// Of the last answer to it.
+    lasting_bytes: usize,
 }
 
 #[derive(Default)]
@@ -122,12 +131,23 @@ impl CatchUp {
     /// be lost or overtaken, and a question is dropped while an answer is on its way.
     pub fn on_ask(&mut self, from: EdgeId, ask: &Ask, io: &mut Io) {
         // The nonces of one run count up, and those of two runs are far apart.
-        let last = self.asked_by.entry(from).or_insert(ask.nonce);
-        let is_old = last.wrapping_sub(ask.nonce) < 1 << 32;
+        let first = Asker { nonce: ask.nonce, lasting_bytes: 0 };
+        let asker = self.asked_by.entry(from).or_insert(first);
+        let is_old = asker.nonce.wrapping_sub(ask.nonce) < 1 << 32;
         if !is_old {
-            *last = ask.nonce;
-            REPLIES.into_iter().for_each(|topic| io.links.withdraw(from, topic));
+            asker.nonce = ask.nonce;
+            if !ask.takes_outdated {
+                REPLIES.into_iter().for_each(|topic| io.links.withdraw(from, topic));
+            } else if io.links.unsent_bytes(from, Topic::Answer) > asker.lasting_bytes {
+                // To finish it would cost more than it saves of the next.
+                io.links.withdraw(from, Topic::Answer);
+            }
         }
+    }
+
+    pub fn send_answer(&mut self, to: EdgeId, answer: Answer, io: &mut Io) {
+        self.asked_by.entry(to).and_modify(|it| it.lasting_bytes = answer.lasting_bytes());
+        io.links.send_totals(to, Message::Answer(answer));
     }
 
     /// A moment, for [`Self::heard_since`].
@@ -149,9 +169,19 @@ impl CatchUp {
     }
 
     /// Forgets every question and answer: there are other edges to ask now, about other things.
-    pub fn begin_again(&mut self) {
-        *self =
-            Self { questions: self.questions, is_founding: self.is_founding, ..Self::default() };
+    pub fn begin_again(&mut self, era_before: u64, links: &Links) {
+        let Self { mut peers, paging, questions, is_founding, mut outdated, asked_by, .. } =
+            std::mem::take(self);
+        for (&edge, peer) in &mut peers {
+            for question in peer.open.take().into_iter().chain(peer.lapsed.take()) {
+                outdated.expect(edge, era_before, question.nonce);
+                outdated.answer = question.early_answer.map(|it| (edge, it)).or(outdated.answer);
+            }
+        }
+        // A long reply keeps its turn. Any other peer would begin to send the same.
+        let is_arriving = |&edge: &EdgeId| REPLIES.iter().any(|&it| links.is_receiving(edge, it));
+        let paging = paging.into_iter().chain(peers.into_keys()).find(is_arriving);
+        *self = Self { paging, questions, is_founding, outdated, asked_by, ..Self::default() };
     }
 
     /// An edge of another era answers. Its link is not alive yet, but it must not be given up on.
@@ -297,7 +327,7 @@ impl CatchUp {
                 self.paging.take_if(|it| *it == edge);
             } else if question.repeat_at <= io.now {
                 question.repeat_at = io.now + RETRY_MS;
-                peer.ask(edge, catching_up, state, io);
+                peer.ask(edge, catching_up, &self.outdated, state, io);
             }
         }
         if catching_up && !self.awaited_outsiders(neighbours, &state.ledgers).is_empty() {
@@ -342,7 +372,7 @@ impl CatchUp {
                     silent_rounds: 0,
                     early_answer: None,
                 });
-                peer.ask(edge, catching_up, state, io);
+                peer.ask(edge, catching_up, &self.outdated, state, io);
             }
         }
     }
@@ -358,6 +388,7 @@ impl CatchUp {
     ) -> Result<(), WireError> {
         let Some(peer) = self.peers.get_mut(&from) else { return Ok(()) };
         let Some(mut question) = peer.take_question(nonce) else { return Ok(()) };
+        self.outdated.forget(from);
         let overtaker = question.early_answer.take();
         // The word that a long question has arrived may be late, and the next would be dropped meanwhile.
         io.links.withdraw(from, Topic::Ask);
@@ -375,6 +406,41 @@ impl CatchUp {
         overtaker.map_or(Ok(()), |answer| self.on_answer(from, *answer, state, io))
     }
 
+    /// Takes what lasts of a reply that [`Outdated::claim`] has recognised.
+    pub fn on_outdated(
+        &mut self,
+        from: EdgeId,
+        reply: Message,
+        resting: Option<Resting>,
+        state: &mut State,
+        io: &mut Io,
+    ) -> Result<(), WireError> {
+        io.note("outdated_replies_taken");
+        if let Some(resting) = resting {
+            state.ledgers.bear_totals(from, &resting, &mut state.tree, io)?;
+        }
+        let has_turn = self.paging.is_none_or(|it| it == from);
+        match reply {
+            Message::Page { page, .. } if has_turn => state.edits.on_page(from, page, io)?,
+            Message::Answer(answer) => self.outdated.answer = Some((from, answer.into())),
+            _ => {}
+        }
+        let ready = self
+            .outdated
+            .answer
+            .take_if(|(sender, it)| *sender == from && !state.edits.is_early(&it.edits));
+        if let Some((_, answer)) = ready {
+            answer.take_lasting(from, state, io)?;
+        }
+        if has_turn && !REPLIES.into_iter().any(|topic| io.links.is_receiving(from, topic)) {
+            // The open question does not tell of what has just come, so a new one takes its place.
+            self.outdated.forget(from);
+            self.peers.entry(from).and_modify(|peer| peer.open = None);
+            io.links.withdraw(from, Topic::Ask);
+        }
+        Ok(())
+    }
+
     pub fn on_answer(
         &mut self,
         from: EdgeId,
@@ -386,6 +452,7 @@ impl CatchUp {
         // what it vouches for covers all that this edge's lost disk had called safe.
         let Some(peer) = self.peers.get_mut(&from) else { return Ok(()) };
         let Some(question) = peer.take_question(answer.nonce) else { return Ok(()) };
+        self.outdated.forget(from);
         // A long question's last acknowledgement may come after its answer, and would shut out the next.
         io.links.withdraw(from, Topic::Ask);
         if state.edits.is_early(&answer.edits) {
@@ -474,7 +541,14 @@ impl Peer {
     }
 
     /// Sends the question that is open.
-    fn ask(&self, edge: EdgeId, is_catching_up: bool, state: &mut State, io: &mut Io) {
+    fn ask(
+        &self,
+        edge: EdgeId,
+        is_catching_up: bool,
+        outdated: &Outdated,
+        state: &mut State,
+        io: &mut Io,
+    ) {
         let Some(Question { nonce, .. }) = self.open else { return };
         let (edits, totals) = (state.edits.describe(), state.tree.describe(edge));
         let (charter_digest, ledgers) = (state.amendments.digest, state.ledgers.ask(edge));
@@ -482,9 +556,8 @@ impl Peer {
         // Once is enough: what the peer takes on later was never on the disk that is lost.
         let carried_from = (is_catching_up && self.answered.is_none())
             .then(|| self.next_carried.unwrap_or(BatchId::first_of(LedgerId(0))));
-        // Each page takes a round trip, and the backlog may be on this disk already, or have come
-        // by the usual way meanwhile.
-        let held = self.next_carried.map(|first| state.ledgers.held_from(first));
+        let held = carried_from.map(|it| state.ledgers.held_from(it, self.next_carried.is_none()));
+        let (held, more_held) = held.unwrap_or_default();
         let ask = Ask {
             nonce,
             charter_digest,
@@ -493,7 +566,9 @@ impl Peer {
             ledgers,
             summaries,
             carried_from,
-            held: held.unwrap_or_default(),
+            held,
+            more_held,
+            takes_outdated: outdated.expects(edge),
             is_catching_up,
             wants_all_forebears: self.wants_all_forebears,
         };
@@ -501,6 +576,7 @@ impl Peer {
     }
 }
 
+/// Sends a page if the asker lacks one, and makes the answer if that can follow.
 pub(super) fn answer(
     from: EdgeId,
     ask: &Ask,
@@ -508,75 +584,71 @@ pub(super) fn answer(
     credit: Credit,
     state: &mut State,
     io: &mut Io,
-) {
-    if !REPLIES.into_iter().any(|topic| io.links.is_sending(from, topic)) {
-        let Portion { page, last } = state.edits.missing(&ask.edits, io);
-        if let Some(page) = page {
-            let page = Message::Page { nonce: ask.nonce, page, has_answer: last.is_some() };
-            state.ledgers.send_edits(from, page, io);
-        }
-        let Some(edits) = last else { return };
-        io.note("questions_answered");
-        let page =
-            ask.carried_from.map(|first| state.ledgers.carried_for(from, first, &ask.held, io));
-        let (carried, next_carried) = page.unwrap_or_default();
-        // A retired edge takes nothing in, so its state says nothing of what the others have.
-        let is_retired = state.amendments.charter.layout.is_retired(identity.seat);
-        let credit = if is_retired { Credit { hops: 0, is_founding: false } } else { credit };
-        let forebears = state.incarnation_history.forebears();
-        let recent = forebears.abridged().filter(|_| !ask.wants_all_forebears);
-        let mut answer = Answer {
-            nonce: ask.nonce,
-            disk_incarnation: identity.disk_incarnation(),
-            has_more_forebears: recent.is_some(),
-            forebears: recent.unwrap_or_else(|| forebears.clone()),
-            charter: state.amendments.unless(ask.charter_digest),
-            edits,
-            after_counts: state.edits.missing_after_counts(&ask.edits),
-            totals: Vec::new(),
-            bounds: Bounds::default(),
-            roll_call: state.roll_call.stage(),
-            disk_incarnations: ask
-                .is_catching_up
-                .then(|| state.roll_call.disk_incarnations().clone()),
-            ledgers: Vec::new(),
-            credit,
-            is_caught_up: !identity.catching_up,
-            vouches: state.quorum.vouches_for(from),
-            absences: state.quorum.absences_of(from),
-            lasting_notes: state
-                .quorum
-                .all_lasting_notes()
-                .filter(|_| ask.is_catching_up)
-                .collect(),
-            has_third_copies: carried
-                .iter()
-                .all(|it| state.ledgers.has_copy_beside(from, it.id, io.links)),
-            carried,
-            next_carried,
-            summaries: Vec::new(),
-            proofs: Vec::new(),
-        };
-        // Totals come with the last page of batches. Ahead of those they would look lost, and the
-        // asker would hold back the rest of its backlog.
-        if answer.next_carried.is_none() {
-            let State { ledgers, tree, .. } = state;
-            ledgers.show_all(tree);
-            ledgers.give_evidence(tree);
-            answer.proofs = ledgers.proofs_for(from);
-            answer.totals = match answer.after_counts.is_empty() {
-                true => tree.differences(&ask.totals),
-                false => tree.recent_differences(&ask.totals),
-            };
-            answer.bounds = Bounds::beyond_tree(ledgers, tree);
-            answer.ledgers = ledgers.answer(from, &ask.ledgers, tree, io);
-            if ask.carried_from.is_some() {
-                answer.ledgers.extend(ledgers.copies_for(from, tree, io));
-            }
-            answer.summaries = ledgers.answer_summaries(&ask.summaries, io.disk);
-        }
-        io.links.send_totals(from, Message::Answer(answer));
+) -> Option<Answer> {
+    if REPLIES.into_iter().any(|topic| io.links.is_sending(from, topic)) {
+        return None;
     }
+    let Portion { page, last } = state.edits.missing(&ask.edits, io);
+    if let Some(page) = page {
+        let page = Message::Page { nonce: ask.nonce, page, has_answer: last.is_some() };
+        state.ledgers.send_edits(from, page, io);
+    }
+    let edits = last?;
+    io.note("questions_answered");
+    let held = (&ask.held[..], ask.more_held);
+    let page = ask.carried_from.map(|first| state.ledgers.carried_for(from, first, held, io));
+    let (carried, next_carried) = page.unwrap_or_default();
+    state.ledgers.note_page(from, &carried);
+    // A retired edge takes nothing in, so its state says nothing of what the others have.
+    let is_retired = state.amendments.charter.layout.is_retired(identity.seat);
+    let credit = if is_retired { Credit { hops: 0, is_founding: false } } else { credit };
+    let forebears = state.incarnation_history.forebears();
+    let recent = forebears.abridged().filter(|_| !ask.wants_all_forebears);
+    let mut answer = Answer {
+        nonce: ask.nonce,
+        disk_incarnation: identity.disk_incarnation(),
+        has_more_forebears: recent.is_some(),
+        forebears: recent.unwrap_or_else(|| forebears.clone()),
+        charter: state.amendments.unless(ask.charter_digest),
+        edits,
+        after_counts: state.edits.missing_after_counts(&ask.edits),
+        totals: Vec::new(),
+        bounds: Bounds::default(),
+        roll_call: state.roll_call.stage(),
+        disk_incarnations: ask.is_catching_up.then(|| state.roll_call.disk_incarnations().clone()),
+        ledgers: Vec::new(),
+        credit,
+        is_caught_up: !identity.catching_up,
+        vouches: state.quorum.vouches_for(from),
+        absences: state.quorum.absences_of(from),
+        lasting_notes: state.quorum.all_lasting_notes().filter(|_| ask.is_catching_up).collect(),
+        has_third_copies: carried
+            .iter()
+            .all(|it| state.ledgers.has_copy_beside(from, it.id, io.links)),
+        carried,
+        next_carried,
+        summaries: Vec::new(),
+        proofs: Vec::new(),
+    };
+    // Totals come with the last page of batches. Ahead of those they would look lost, and the
+    // asker would hold back the rest of its backlog.
+    if answer.next_carried.is_none() {
+        let State { ledgers, tree, .. } = state;
+        ledgers.show_all(tree);
+        ledgers.give_evidence(tree);
+        answer.proofs = ledgers.proofs_for(from);
+        answer.totals = match answer.after_counts.is_empty() {
+            true => tree.differences(&ask.totals),
+            false => tree.recent_differences(&ask.totals),
+        };
+        answer.bounds = Bounds::beyond_tree(ledgers, tree);
+        answer.ledgers = ledgers.answer(from, &ask.ledgers, tree, io);
+        if ask.carried_from.is_some() {
+            answer.ledgers.extend(ledgers.copies_for(from, tree, io));
+        }
+        answer.summaries = ledgers.answer_summaries(&ask.summaries, io.disk);
+    }
+    Some(answer)
 }
 
 impl Edge {

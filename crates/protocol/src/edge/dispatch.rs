@@ -121,7 +121,7 @@ impl Edge {
             self.confirm_version(disk);
         }
         let is_understood = self.understands(&envelope);
-        let Envelope { mut message, resting, explanation, .. } = envelope;
+        let Envelope { era, mut message, resting, explanation, .. } = envelope;
         let Explanation { evidence, shares } = explanation;
         // What an earlier run had may have gone with its disk. And a retired edge takes no batch.
         if resting.as_ref().is_some_and(|it| it.run != self.links.run() || self.is_retired()) {
@@ -130,6 +130,10 @@ impl Edge {
         }
         if !is_understood {
             self.on_other_era(from, &message, now, disk);
+            if !self.is_retired() && self.catch_up.outdated.claim(from, era, &message) {
+                let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
+                self.catch_up.on_outdated(from, message, resting, &mut self.state, io)?;
+            }
             return Ok(());
         }
         let (is_retired, recipients_needed) = (self.is_retired(), self.recipients_needed());
@@ -182,7 +186,7 @@ impl Edge {
                 if let Some(sent_after) = io.links.sent_after(from) {
                     self.clocks.on_hello(&hello.date_votes, &amendments.charter.layout, sent_after);
                 }
-                self.silences.on_hello(from, &hello.silent);
+                self.silences.on_hello(from, &hello);
                 // Such an edge may count this edge's copies as safe.
                 let is_needed = hello.counts_on_you && hello.hears_you && !is_retired;
                 if is_needed && hello.is_caught_up && !quorum.vouches_for(from) {
@@ -281,7 +285,11 @@ impl Edge {
             Message::Ask(ask) => {
                 self.catch_up.on_ask(from, &ask, io);
                 let credit = self.catch_up.credit(&self.identity, &self.neighbours, ledgers);
-                catch_up::answer(from, &ask, &self.identity, credit, &mut self.state, io)
+                let answer =
+                    catch_up::answer(from, &ask, &self.identity, credit, &mut self.state, io);
+                if let Some(answer) = answer {
+                    self.catch_up.send_answer(from, answer, io);
+                }
             }
             Message::Absences(absences, before) => {
                 quorum.on_absences(from, absences, (&before, edits.seen()), io)

@@ -32,6 +32,7 @@ impl Edge {
             is_caught_up: !self.identity.catching_up,
             gathered_digest: self.catch_up.gathered.digest(),
             silent: self.silences.report(),
+            more_silent: self.silences.report_more(),
             calm: self.state.edits.unsettled.calm(),
             backlog_age_ms: self.state.ledgers.backlog_age_ms(to, &self.links, now),
             date_votes: self.clocks.report(now),

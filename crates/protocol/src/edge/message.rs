@@ -222,6 +222,8 @@ pub(super) struct Hello {
     pub is_caught_up: bool,
     pub gathered_digest: Option<u64>,
     pub silent: Silent,
+    /// For each seat, the hops of a silence that `silent` does not list, or 0.
+    pub more_silent: Bytes,
     /// Rounds since the sender heard of an edge that was silent, or slow to get an edit.
     pub calm: u8,
     /// For how long the sender has had some batch of a ledger that both keep, which the receiver lacks.
@@ -244,6 +246,10 @@ pub(super) struct Ask {
     pub carried_from: Option<BatchId>,
     /// "But not these, which I have." They are in order.
     pub held: Vec<BatchId>,
+    /// How many it has after the last of those, up to as many as one question names.
+    pub more_held: u32,
+    /// It still takes a reply that was made [under an earlier layout](super::outdated).
+    pub takes_outdated: bool,
     pub is_catching_up: bool,
     /// For a read token that is older than the recent ones.
     pub wants_all_forebears: bool,

@@ -25,6 +25,7 @@ mod links;
 mod message;
 mod orphan_watch;
 mod outage;
+mod outdated;
 mod own_adds;
 mod quorum;
 mod read_token;

@@ -105,6 +105,7 @@ impl Edge {
         tree.settle(io.disk);
         own_adds.on_round(!self.silences.is_empty(), ledgers, tree, io);
         ledgers.date_holds(io);
+        ledgers.send_probes(io.now);
         ledgers.save_copies(io.disk);
         edits.news.on_round();
         edits.safe.on_round();

@@ -171,18 +171,31 @@ fn an_edge_that_died_earlier_holds_up_no_two_wiped_edges_however_far_away_it_is(
 }
 
 #[test]
-#[should_panic(expected = "it waits for an edge that died long before")]
-fn known_issue_two_wiped_edges_wait_for_the_seventeenth_dead_one() {
-    let awaited_with = |dead: u16| {
-        let mut world = settled(30)?;
-        (30 - dead..30).try_for_each(|it| world.inject(Fault::Kill, EdgeId(it), 0, 600_000))?;
+fn two_wiped_edges_wait_for_no_edge_that_died_long_before_however_many_did() -> Result<()> {
+    for (edges, dead) in [(30, 16), (30, 17), (30, 27), (100, 60), (100, 94)] {
+        let mut world = settled(edges)?;
+        let kill = |it| world.inject(Fault::Kill, EdgeId(it), 0, 600_000);
+        (edges - dead..edges).try_for_each(kill)?;
         world.run_for(60_000)?;
         [A, B].into_iter().for_each(|edge| world.wipe(edge));
         world.run_for(60_000)?;
-        anyhow::Ok(world.status(A).waits_for)
-    };
-    assert_eq!(awaited_with(16).unwrap(), [], "the script has gone astray");
-    assert_eq!(awaited_with(17).unwrap(), [], "it waits for an edge that died long before");
+        assert_eq!(world.status(A).waits_for, [], "{dead} of {edges} are dead");
+        assert!(!world.status(A).catching_up && !world.status(B).catching_up);
+    }
+    Ok(())
+}
+
+#[test]
+fn edges_that_are_back_from_a_large_split_are_waited_for_again() -> Result<()> {
+    let (mut world, third) = (settled(30)?, EdgeId(29));
+    let routes = world.cut_off(&Vec::from_iter((9..30).map(EdgeId)));
+    world.run_for(30_000)?;
+    world.network.mend(&routes);
+    world.run_for(10_000)?;
+    let routes = lose_both_confirming_disks(&mut world, third, 0)?;
+    assert!(world.status(A).waits_for.contains(&third));
+    world.network.mend(&routes);
+    world.heal_and_judge().map(drop)
 }
 
 #[test]

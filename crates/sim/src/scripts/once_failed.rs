@@ -8,10 +8,9 @@ use driftwood_protocol::{
 
 use super::{
     changes::{finish, more, unhealed},
-    slow::campaigns,
     *,
 };
-use crate::{network::Capacity, upgrades::Shape};
+use crate::upgrades::Shape;
 
 const D: EdgeId = EdgeId(3);
 const E: EdgeId = EdgeId(4);
@@ -349,35 +348,6 @@ fn messages_of_another_layout_draw_no_flood_of_hellos() -> Result<()> {
     assert!((1..20).contains(&sent), "{sent} messages");
     world.network.mend(&routes);
     finish(world).map(drop)
-}
-
-/// See `journal/bugs/slow-links-and-new-layouts.md`.
-#[test]
-#[should_panic(expected = "what had arrived is sent again")]
-fn known_issue_an_edge_on_a_slow_link_catches_up_afresh_under_each_layout() {
-    let bytes_sent = |changes| {
-        let mut world = settled(3)?;
-        (0..20).try_for_each(|it| world.save(A, campaigns(50 * it..50 * (it + 1))))?;
-        world.run_for(2000)?;
-        world.mix.capacity = Some(Capacity { bytes_per_s: 100_000, latency_ms: 80 });
-        world.mix.weather.delay_ms = 1;
-        world.wipe(C);
-        world.network.sent_bytes.clear();
-        for _ in 0..changes {
-            world.run_for(5000)?;
-            assert!(world.status(C).catching_up, "{ASTRAY}");
-            world.impose(world.layout.enlisting(vec![String::new()])?, &[A, B, C])?;
-        }
-        world.run_for(1000)?;
-        world.run_until(|it| !it.core(C).is_catching_up())?;
-        let sent = world.network.sent_bytes.iter().filter(|(route, _)| route.1 == C);
-        anyhow::Ok(sent.map(|(_, bytes)| bytes).sum::<u64>())
-    };
-    let [undisturbed, disturbed] = [0, 1].map(|changes| bytes_sent(changes).unwrap());
-    assert!(
-        disturbed < undisturbed * 11 / 10,
-        "what had arrived is sent again: {disturbed} bytes for {undisturbed}"
-    );
 }
 
 /// A carrier has adds for ledger 0 that lie behind a destroyed one. That ledger is sealed, and a

@@ -8,6 +8,7 @@ const D: EdgeId = EdgeId(3);
 /// 2 Mbit/s, between two continents.
 const SLOW: Capacity = Capacity { bytes_per_s: 250_000, latency_ms: 80 };
 const ROW_BYTES: usize = 2000;
+const ASTRAY: &str = "the script has gone astray";
 
 fn cluster(edges: u16, capacity: Option<Capacity>) -> Result<World> {
     let mut world = settled(edges)?;
@@ -245,6 +246,66 @@ fn batches_that_have_waited_long_are_let_go_soon_after_their_keepers_recover() -
     Ok(())
 }
 
+/// The first in order comes last, and is settled before it has waited long.
+#[test]
+fn a_carrier_lets_go_soon_whichever_batch_came_last() -> Result<()> {
+    for early_ms in (500..4000).step_by(500) {
+        let mut world = cluster(6, None)?;
+        let stamps = Vec::from_iter((0..5).map(|_| world.prepare_add(A, 1)));
+        let routes = world.isolate(C);
+        [A, B].into_iter().try_for_each(|edge| world.inject(Fault::PowerLoss, edge, 0, 1))?;
+        for (stamp, pause_ms) in stamps.into_iter().rev().zip([0, 0, 0, 21_000, early_ms]) {
+            world.commit(D, &stamp?)?;
+            world.run_for(pause_ms)?;
+        }
+        assert_eq!(world.status(D).carried_batches, 5, "{ASTRAY}");
+        world.network.mend(&routes);
+        let is_whole = |it: &World, edge| it.core(edge).status(0).ledgers[0].awaited.is_empty();
+        world.within(10_000, |it| [A, B, C].into_iter().all(|edge| is_whole(it, edge)))?;
+        world.within(4000, |it| it.core(D).status(0).carried_batches == 0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backlog_that_cannot_fold_yet_leaves_most_of_a_slow_link_free() -> Result<()> {
+    let mut world = settled_with(3, Tuning { piece_bytes: 400, ..Tuning::default() })?;
+    let routes = world.isolate(C);
+    (0..300).try_for_each(|_| world.save(A, adds(1)))?;
+    world.run_for(5000)?;
+    let capacity = Capacity { bytes_per_s: 10_000, latency_ms: 0 };
+    (world.mix.capacity, world.mix.weather.delay_ms) = (Some(capacity), 1);
+    // Both are in doubt, and answer "not yet" until they have heard C.
+    [A, B].into_iter().try_for_each(|edge| world.inject(Fault::PowerLoss, edge, 0, 1))?;
+    world.run_for(30_000)?;
+    world.network.sent_bytes.clear();
+    world.run_for(20_000)?;
+    assert_eq!(world.status(B).ledgers[0].unfolded_batches, 300, "{ASTRAY}");
+    let bytes_per_s = world.network.sent_bytes[&(A, B)] / 20;
+    assert!(bytes_per_s < capacity.bytes_per_s / 2, "it takes {bytes_per_s} bytes a second");
+    world.network.mend(&routes);
+    let has_folded = |it: &World, edge| it.core(edge).status(0).ledgers[0].unfolded_batches == 0;
+    world.within(60_000, |it| [A, B, C].into_iter().all(|edge| has_folded(it, edge)))
+}
+
+#[test]
+fn a_wiped_keeper_is_sent_a_backlog_once_on_each_slow_link() -> Result<()> {
+    let mut world = cluster(3, None)?;
+    world.isolate(C);
+    world.network.sent_bytes.clear();
+    (0..300).try_for_each(|_| world.save(A, adds(500)))?;
+    world.run_for(5000)?;
+    let backlog = std::mem::take(&mut world.network.sent_bytes)[&(A, B)];
+    world.mix.capacity = Some(Capacity { bytes_per_s: 100_000, ..SLOW });
+    world.wipe(B);
+    world.run_for(1000)?;
+    world.within(60_000, |it| !it.core(B).is_catching_up())?;
+    assert_eq!(world.status(B).ledgers[0].unfolded_batches, 300);
+    let sent = world.network.sent_bytes[&(A, B)];
+    assert!(sent < backlog * 5 / 4, "{sent} bytes for a backlog of {backlog}");
+    Ok(())
+}
+
 #[test]
 fn a_keeper_in_doubt_is_not_sent_the_backlog_that_is_on_its_own_disk() -> Result<()> {
     let mut world = settled_with(3, Tuning { page_bytes: 400, ..Tuning::default() })?;
@@ -256,24 +317,56 @@ fn a_keeper_in_doubt_is_not_sent_the_backlog_that_is_on_its_own_disk() -> Result
     world.within(10_000, |it| !it.core(B).is_catching_up())
 }
 
-/// Seed 97502370 of `--changes --slow-links`. See `journal/bugs/first-page-sent-again.md`.
+/// Seed 97502370 of `--changes --slow-links`. With small pieces, a first question cannot name them all.
 #[test]
-#[should_panic(expected = "a keeper is sent the batches that it has")]
-fn known_issue_a_keeper_in_doubt_is_sent_the_first_page_of_its_own_backlog() {
-    let story = || {
-        let mut world = cluster(3, None)?;
+fn a_keeper_in_doubt_is_sent_no_page_of_its_own_backlog() -> Result<()> {
+    for piece_bytes in [Tuning::default().piece_bytes, 400] {
+        let mut world = settled_with(3, Tuning { piece_bytes, ..Tuning::default() })?;
+        world.mix.weather.delay_ms = 1;
         world.isolate(C);
         world.network.sent_bytes.clear();
         (0..100).try_for_each(|_| world.save(A, adds(500)))?;
         world.run_for(5000)?;
-        assert_eq!(world.status(B).ledgers[0].unfolded_batches, 100, "the script has gone astray");
-        let backlog_bytes = std::mem::take(&mut world.network.sent_bytes)[&(A, B)];
+        assert_eq!(world.status(B).ledgers[0].unfolded_batches, 100, "{ASTRAY}");
+        let backlog = std::mem::take(&mut world.network.sent_bytes)[&(A, B)];
         world.inject(Fault::PowerLoss, B, 0, 1)?;
         world.within(10_000, |it| !it.core(B).is_catching_up())?;
-        anyhow::Ok((backlog_bytes, world.network.sent_bytes[&(A, B)]))
+        let again = world.network.sent_bytes[&(A, B)];
+        assert!(again < backlog / 4, "{again} bytes of {backlog} came again");
+    }
+    Ok(())
+}
+
+/// The campaigns come in one answer, or in pages.
+#[test]
+fn what_an_edge_on_a_slow_link_has_fetched_outlives_new_layouts() -> Result<()> {
+    let bytes_sent = |page_bytes, changes| {
+        let mut world = settled_with(3, Tuning { page_bytes, ..Tuning::default() })?;
+        (0..20).try_for_each(|it| world.save(A, campaigns(50 * it..50 * (it + 1))))?;
+        world.run_for(2000)?;
+        world.mix.capacity = Some(Capacity { bytes_per_s: 100_000, latency_ms: 80 });
+        world.mix.weather.delay_ms = 1;
+        world.wipe(C);
+        world.network.sent_bytes.clear();
+        for _ in 0..changes {
+            world.run_for(3000)?;
+            assert!(world.status(C).catching_up, "{ASTRAY}");
+            world.impose(world.layout.enlisting(vec![String::new()])?, &[A, B, C])?;
+        }
+        world.run_for(1000)?;
+        world.run_until(|it| !it.core(C).is_catching_up())?;
+        assert_eq!(world.core(C).replica().read(relation("campaigns")).len(), 1000);
+        let sent = world.network.sent_bytes.iter().filter(|(route, _)| route.1 == C);
+        anyhow::Ok(sent.map(|(_, bytes)| bytes).sum::<u64>())
     };
-    let (backlog, again) = story().unwrap();
-    assert!(again < backlog / 4, "a keeper is sent the batches that it has: {again} of {backlog}");
+    for page_bytes in [Tuning::default().page_bytes, 100_000] {
+        let undisturbed = bytes_sent(page_bytes, 0)?;
+        for changes in [1, 3] {
+            let sent = bytes_sent(page_bytes, changes)?;
+            assert!(sent < undisturbed * 11 / 10, "{changes} changes: {sent} for {undisturbed}");
+        }
+    }
+    Ok(())
 }
 
 #[test]

@@ -78,6 +78,17 @@ pub(in crate::edge) struct Portion {
     pub last: Option<Missing>,
 }
 
+impl Missing {
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Logged(edits) => edits.iter().map(Bytes::len).sum(),
+            Self::State { unsettled, difference, .. } => {
+                unsettled.iter().chain([difference]).map(Bytes::len).sum()
+            }
+        }
+    }
+}
+
 impl Transfer {
     /// Notes a page from a peer that had `seen` these edits.
     fn advance(&mut self, next: Option<PageStart>, seen: DotSet) {

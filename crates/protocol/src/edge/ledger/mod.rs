@@ -20,6 +20,7 @@ mod wire;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -65,8 +66,6 @@ use crate::{
 const SETTLE_MS: u64 = 150;
 /// Batches held for ledgers that this edge has not heard of. Some may never exist.
 const STRAYS_MAX: usize = 1024;
-/// Batches that an edge names in one question, which makes about 100 KB.
-const LISTED_MAX: usize = 4096;
 
 pub(super) struct Ledgers {
     me: EdgeId,
@@ -106,6 +105,8 @@ pub(super) struct Ledgers {
     undrained: BTreeSet<BatchId>,
     /// For each peer, how many batches had come here when its present run was first heard.
     arrivals_before_run: BTreeMap<EdgeId, u64>,
+    /// For each peer, the first and last batch of the page in its last answer.
+    paged: BTreeMap<EdgeId, RangeInclusive<BatchId>>,
     arrivals_by_round: ArrivalsByRound,
     /// How many batches had come when the present SQL files did. Zero once all of those have left.
     arrivals_before_files: u64,
@@ -188,6 +189,7 @@ impl Ledgers {
             answers: Answers::default(),
             undrained: BTreeSet::new(),
             arrivals_before_run: BTreeMap::new(),
+            paged: BTreeMap::new(),
             arrivals_by_round: ArrivalsByRound::default(),
             arrivals_before_files: u64::MAX,
         };
@@ -487,45 +489,6 @@ impl Ledgers {
     /// Whether a pact that this keeper is in, or is about to inherit, leaves out `edge`.
     pub fn has_left_out(&self, edge: EdgeId) -> bool {
         self.books.values().any(|book| book.has_left_out(edge))
-    }
-
-    /// A page of the batches that this edge holds for the ledgers of `keeper`, from `first` on, and
-    /// where the next page begins. After a long split they may come to more than fits in memory.
-    ///
-    /// A mate sends its own too. Two mates may each have the only copy of a safe batch, and their
-    /// totals would not add up.
-    ///
-    /// Batches that came after the keeper's present run began are left out, as they would be from an
-    /// answer made at that moment. They reach it by the usual way, and pages could not outrun a storm.
-    pub fn carried_for(
-        &self,
-        keeper: EdgeId,
-        first: BatchId,
-        held: &[BatchId],
-        io: &mut Io,
-    ) -> (Vec<Batch>, Option<BatchId>) {
-        let is_for_keeper = |id: &BatchId| self.is_keeper(keeper, id.ledger);
-        let is_lacked = |id: &BatchId| held.binary_search(id).is_err();
-        let arrivals = self.arrivals_before_run.get(&keeper).copied().unwrap_or(u64::MAX);
-        let is_older = |id: &BatchId| self.pending.get(*id).is_some_and(|it| it.arrival < arrivals);
-        let ids = self.pending.starting_at(first).filter(is_for_keeper).filter(is_older);
-        let mut ids = ids.filter(is_lacked).peekable();
-        let (mut page, mut bytes) = (Vec::new(), 0);
-        while let Some(id) = ids.next_if(|_| bytes < 2 * self.tuning.page_bytes) {
-            let batch = PendingLog::load(id, io.disk);
-            bytes += size_of::<Batch>() + batch.as_ref().map_or(0, Batch::bytes);
-            page.extend(batch);
-        }
-        (page, ids.next())
-    }
-
-    /// Some of the batches of its own ledgers, from `first` on, that no page need bring.
-    pub fn held_from(&self, first: BatchId) -> Vec<BatchId> {
-        self.pending
-            .starting_at(first)
-            .filter(|id| self.keeps(id.ledger))
-            .take(LISTED_MAX)
-            .collect()
     }
 
     /// Whether some book may lack what its mates have folded, because its disk is in doubt or is new.

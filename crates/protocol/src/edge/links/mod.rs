@@ -323,11 +323,17 @@ impl Links {
     fn send_resting(
         &mut self,
         to: EdgeId,
-        message: Message,
+        mut message: Message,
         resting: Option<Resting>,
         explanation: Explanation,
         now: Millis,
     ) {
+        // An answer may have waited at the barrier until its own batches had arrived by the usual way.
+        if let Message::Answer(answer) = &mut message
+            && !self.may_be_dead(to)
+        {
+            answer.carried.retain(|batch| self.confirmations.holders(batch.id).all(|it| it != to));
+        }
         let (topic, whole_bytes) = match message {
             // Offers are never dropped for another. Their senders ask for room first.
             Message::Offer(..) => {
@@ -458,6 +464,11 @@ impl Links {
         let mut waiting = withheld.chain(self.counted.iter().map(|(to, message)| (to, message)));
         self.parcels.is_sending(edge, topic)
             || waiting.any(|(to, message)| *to == edge && message.topic() == Some(topic))
+    }
+
+    /// How much of a message that goes in pieces is yet to be sent.
+    pub fn unsent_bytes(&self, edge: EdgeId, topic: Topic) -> usize {
+        self.parcels.unsent_bytes(edge, topic)
     }
 
     pub fn is_receiving(&self, edge: EdgeId, topic: Topic) -> bool {

@@ -69,6 +69,10 @@ impl Parcels {
         offers.map(|(_, it)| it.bytes.len() - it.sent).sum()
     }
 
+    pub fn unsent_bytes(&self, to: EdgeId, topic: Topic) -> usize {
+        self.parked.get(&(to, topic)).map_or(0, |it| it.bytes.len() - it.sent)
+    }
+
     pub fn next_piece(&mut self, to: EdgeId, topic: Topic) -> Option<Message> {
         Some(self.parked.get_mut(&(to, topic))?.piece(topic, self.piece_bytes))
     }

@@ -4,14 +4,17 @@
 //! the edges that its sender misses, and passes on what others have said for a few more hops. So a
 //! report dies out some rounds after its edge is back.
 //!
-//! Cost: three bytes in each hello for each silent edge, up to [`LISTED_MAX`].
+//! Cost: three bytes in each hello for each silent edge, up to [`LISTED_MAX`]. Beyond that, or while
+//! a whole subtree is silent, a byte for each seat.
 
 use std::collections::BTreeMap;
 
-use super::{Links, Neighbours};
-use crate::{EdgeId, Millis};
+use bytes::Bytes;
 
-/// More silent edges than this are a split, and an edge that has to hear everyone waits that out.
+use super::{Links, Neighbours};
+use crate::{EdgeId, Millis, edge::message::Hello};
+
+/// More silent edges than this are a split.
 const LISTED_MAX: usize = 16;
 
 /// Silent edges, each with how many more hops the report may travel.
@@ -22,11 +25,16 @@ pub(in crate::edge) struct Silences {
     /// From each peer's last hello.
     reports: BTreeMap<EdgeId, Silent>,
     known: Silent,
+    /// The silences that each peer's last hello does not list, as hops by seat. They only decide who is left out.
+    unlisted_reports: BTreeMap<EdgeId, Bytes>,
+    unlisted: Silent,
+    unlisted_report: Bytes,
 }
 
 impl Silences {
-    pub fn on_hello(&mut self, from: EdgeId, silent: &Silent) {
-        self.reports.insert(from, silent.clone());
+    pub fn on_hello(&mut self, from: EdgeId, hello: &Hello) {
+        self.reports.insert(from, hello.silent.clone());
+        self.unlisted_reports.insert(from, Bytes::copy_from_slice(&hello.more_silent));
     }
 
     /// An edge that `has_just_started` has had no time to hear anyone, and misses nobody yet.
@@ -42,14 +50,34 @@ impl Silences {
         let missed = linked.filter(|_| !has_just_started).map(|&edge| (edge, neighbours.hops));
         let reported = self.reports.values().flatten();
         let reported = reported.map(|(&edge, hops)| (edge, hops.saturating_sub(1)));
-        self.known.clear();
-        for (edge, hops) in missed.chain(reported).filter(|it| !links.is_alive(it.0, now)) {
-            self.known.entry(edge).and_modify(|most| *most = hops.max(*most)).or_insert(hops);
+        self.known = merge(missed.chain(reported), links, now);
+        self.review_unlisted(neighbours, links, now);
+    }
+
+    fn review_unlisted(&mut self, neighbours: &Neighbours, links: &Links, now: Millis) {
+        self.unlisted_reports.retain(|&peer, _| links.is_heard(peer, now));
+        let reports = Vec::from_iter(self.unlisted_reports.values().filter(|it| !it.is_empty()));
+        let reported = neighbours.members.iter().chain(&neighbours.outsiders).filter_map(|&edge| {
+            let hops = reports.iter().filter_map(|it| it.get(usize::from(edge.0))).max()?;
+            Some((edge, hops.checked_sub(1)?))
+        });
+        // If a whole subtree is dead, so may be all that had a link to one of its edges.
+        let unreached = neighbours.siblings.iter().filter(|it| neighbours.has_given_up(it));
+        let unreached = unreached.flat_map(|it| &it.edges).map(|&edge| (edge, neighbours.hops));
+        let known = self.known.iter().map(|(&edge, &hops)| (edge, hops));
+        self.unlisted = merge(known.chain(reported).chain(unreached), links, now);
+        let listed = self.report();
+        self.unlisted.retain(|edge, hops| listed.get(edge) != Some(hops));
+        let mut by_seat = Vec::new();
+        for (edge, &hops) in self.unlisted.iter().filter(|&(_, &hops)| hops > 0) {
+            by_seat.resize(edge.0.into(), 0);
+            by_seat.push(hops);
         }
+        self.unlisted_report = by_seat.into();
     }
 
     pub fn has(&self, edge: EdgeId) -> bool {
-        self.known.contains_key(&edge)
+        self.known.contains_key(&edge) || self.unlisted.contains_key(&edge)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -70,4 +98,18 @@ impl Silences {
         let travelling = self.known.iter().filter(|&(_, &hops)| hops > 0);
         travelling.take(LISTED_MAX).map(|(&edge, &hops)| (edge, hops)).collect()
     }
+
+    /// What a hello says of the silences that [`Self::report`] does not list.
+    pub fn report_more(&self) -> Bytes {
+        self.unlisted_report.clone()
+    }
+}
+
+/// Keeps the report with the most hops, for each edge to which this one has no live link.
+fn merge(reports: impl Iterator<Item = (EdgeId, u8)>, links: &Links, now: Millis) -> Silent {
+    let mut silent = Silent::new();
+    for (edge, hops) in reports.filter(|it| !links.is_alive(it.0, now)) {
+        silent.entry(edge).and_modify(|most| *most = hops.max(*most)).or_insert(hops);
+    }
+    silent
 }

@@ -26,7 +26,7 @@ use crate::{
 fields!(Resting => proto::Resting { run, enclosed, names_ledgers, ledgers });
 fields!(Hello => proto::Hello {
     needs_you, hears_you, counts_on_you, charter_digest, edits_digest, totals_digest, watches,
-    roll_call: needed, progress: needed, is_caught_up, gathered_digest, silent, calm,
+    roll_call: needed, progress: needed, is_caught_up, gathered_digest, silent, more_silent, calm,
     backlog_age_ms, is_backlogged, date_votes, unreached, lead,
 });
 fields!(Lead => proto::Lead { heard_ago_ms, edits, updates_ms });
@@ -35,7 +35,7 @@ fields!(CallStage => proto::CallStage { epoch, called, completed, depth, promoti
 
 fields!(Ask => proto::Ask {
     nonce, charter_digest, edits: needed, totals, ledgers, summaries, carried_from, held,
-    is_catching_up, wants_all_forebears,
+    is_catching_up, wants_all_forebears, more_held, takes_outdated,
 });
 fields!(Answer => proto::Answer {
     nonce, disk_incarnation, forebears, has_more_forebears, charter, edits, totals, bounds: needed,

@@ -65,7 +65,7 @@ pub(in crate::edge::ledger) struct Held {
     pub copied_by: Option<EdgeId>,
     /// How often the answer has been "not yet".
     pub waits: u8,
-    /// It is asked about more often than the other waiting batches of its ledger.
+    /// It has been asked about ahead of the other waiting batches of its ledger.
     pub is_probe: bool,
     /// It was sent here again while it was held.
     pub has_come_again: bool,

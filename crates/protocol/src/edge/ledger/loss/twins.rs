@@ -129,12 +129,19 @@ impl Ledgers {
         id.digest.is_some() && self.books.get(&id.ledger).is_some_and(|it| it.mates.contains(&edge))
     }
 
-    /// What to answer a mate that asks about a batch.
-    pub(in crate::edge::ledger) fn admissions(&self, asker: EdgeId, id: BatchId) -> Admissions {
+    /// What to answer a mate that asks about a batch. The other batches may be many, and are
+    /// named only in an answer that `is_evidence` for a fold.
+    pub(in crate::edge::ledger) fn admissions(
+        &self,
+        asker: EdgeId,
+        id: BatchId,
+        is_evidence: bool,
+    ) -> Admissions {
         if !self.tells_admissions(asker, id) {
             return Admissions::default();
         }
-        let others = self.pending.overlapping(id).filter(|it| it.1.admitted.overlaps(id.run()));
+        let others = self.pending.overlapping(id).take_while(|_| is_evidence);
+        let others = others.filter(|it| it.1.admitted.overlaps(id.run()));
         Admissions {
             of_batch: self.pending.get(id).map(|held| held.admitted.clone()).unwrap_or_default(),
             of_others: others.map(|(id, held)| (id, held.admitted.clone())).collect(),

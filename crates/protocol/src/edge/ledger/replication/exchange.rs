@@ -25,10 +25,10 @@ use crate::{
 
 /// A message of offers is closed once it is this long.
 const MESSAGE_BYTES: usize = 64 << 10;
-/// How often the pause between questions about a batch doubles: to 4.8 s, and to 0.6 s for a probe.
-/// A carrier pauses twice as long.
+/// How often the pause between questions about a batch doubles: to 4.8 s. A carrier pauses twice as long.
 const WAITS_MAX: u8 = 5;
-const PROBE_WAITS_MAX: u8 = 2;
+/// About what a keeper's answer for one batch takes on a link.
+const ANSWER_BYTES: usize = 200;
 
 #[derive(Debug)]
 pub(in crate::edge) enum Offered {
@@ -225,7 +225,7 @@ impl Ledgers {
             folded: if is_released { id.run() } else { folded },
             is_copied: knows_copies && is_folded && book.is_some_and(|it| it.has_copied(id)),
             is_evidence,
-            admissions: self.admissions(from, id),
+            admissions: self.admissions(from, id, is_evidence),
             is_destroyed,
             is_unpublished,
             may_be_hidden,
@@ -245,6 +245,7 @@ impl Ledgers {
         io: &mut Io,
     ) {
         self.merging.note_answer();
+        self.retry_queues.entry(from).and_modify(|it| it.note_answers(holdings.len()));
         for holding in holdings {
             let Holding { id, on_disk, standing, is_destroyed, ref totals, .. } = holding;
             if !holding.under.is_empty() {
@@ -312,7 +313,8 @@ impl Ledgers {
         // It may have been folded since the retry was planned.
         let Some(held) = self.pending.get_mut(id) else { return Offered::Id(id) };
         held.note_told(peer);
-        let is_whole = retry != RetryKind::Ask || is_carried && held.is_late();
+        let is_whole =
+            !matches!(retry, RetryKind::Ask | RetryKind::Repeat) || is_carried && held.is_late();
         let batch = is_whole.then(|| PendingLog::load(id, disk)).flatten();
         batch.map_or(Offered::Id(id), |batch| self.offer_to(peer, batch))
     }
@@ -390,21 +392,31 @@ impl Ledgers {
 
     /// What follows an answer that does not settle a batch, and after how long.
     fn next_retry(&mut self, id: BatchId, is_on_their_disk: bool) -> Option<(RetryKind, u64)> {
-        let is_first = self.pending.of_ledger(id.ledger).next() == Some(id);
         let held = self.pending.get_mut(id)?;
         if !is_on_their_disk {
             return Some((held.late_turn.map_or(RetryKind::Deliver, RetryKind::DeliverInTurn), 0));
         }
-        held.waits = (held.waits + 1).min(WAITS_MAX);
-        // One batch of each ledger does not back off as far, and finds out when the wait is over.
-        held.is_probe = is_first && held.waits > PROBE_WAITS_MAX;
-        Some((
-            RetryKind::Ask,
-            SETTLE_MS << if held.is_probe { PROBE_WAITS_MAX } else { held.waits },
-        ))
+        (held.waits, held.is_probe) = ((held.waits + 1).min(WAITS_MAX), false);
+        Some((RetryKind::Repeat, SETTLE_MS << held.waits))
     }
 
-    /// If the batch that an answer has settled was the probe, asks `peers` about all the rest now.
+    /// Once a round, asks each peer about one waiting batch of each ledger. That *probe* finds out when
+    /// the wait is over. It is chosen afresh each time, since the last may have been settled alone.
+    pub fn send_probes(&mut self, now: Millis) {
+        let quota = self.repeats_per_round();
+        for retry_queue in self.retry_queues.values_mut() {
+            for id in retry_queue.on_round(quota, now) {
+                self.pending.get_mut(id).into_iter().for_each(|held| held.is_probe = true);
+            }
+        }
+    }
+
+    /// Their answers take about three pieces.
+    fn repeats_per_round(&self) -> usize {
+        (3 * self.tuning.piece_bytes).div_ceil(ANSWER_BYTES)
+    }
+
+    /// If the batch that an answer has settled was a probe, asks `peers` about all the rest now.
     fn end_wait(&mut self, id: BatchId, peers: &[EdgeId], now: Millis) {
         if self.pending.get(id).is_some_and(|held| held.is_probe) {
             for &peer in peers {
@@ -484,6 +496,7 @@ impl Ledgers {
     }
 
     fn run_retries(&mut self, io: &mut Io) {
+        let quota = self.repeats_per_round();
         let mut retry_queues = std::mem::take(&mut self.retry_queues);
         for (&peer, retry_queue) in &mut retry_queues {
             // A silent mate is still asked, a window at a time: the same edge may keep another
@@ -491,16 +504,22 @@ impl Ledgers {
             let mut room_bytes = io.links.room_bytes(peer, io.now);
             if room_bytes == 0 && io.links.is_stalled(peer, io.now) {
                 // What is on its way may be lost. One question finds out, and the rest count as lost.
-                let first = retry_queue.next(io.now);
+                let first = retry_queue.next(quota, io.now);
                 let first = first.map(|(id, _)| self.question(peer, id, RetryKind::Ask, io.disk));
                 self.offers.entry(peer).or_default().extend(first);
-                while let Some((id, _)) = retry_queue.next(io.now) {
+                while let Some((id, _)) = retry_queue.next(quota, io.now) {
                     retry_queue.note_sent(id, 0, io.now);
                 }
             }
+            let is_answering = io.links.is_alive(peer, io.now);
             while room_bytes > 0
-                && let Some((id, retry)) = retry_queue.next(io.now)
+                && !(is_answering && retry_queue.is_owed_a_round(quota))
+                && let Some((id, retry)) = retry_queue.next(quota, io.now)
             {
+                if retry == RetryKind::Deliver && self.is_in_page_for(peer, id, io) {
+                    retry_queue.plan(id, RetryKind::Repeat, io.now + (SETTLE_MS << WAITS_MAX));
+                    continue;
+                }
                 let offer = self.question(peer, id, retry, io.disk);
                 retry_queue.note_sent(id, offer.bytes(), io.now);
                 room_bytes = room_bytes.saturating_sub(offer.bytes());

@@ -6,4 +6,5 @@ pub(super) mod copying;
 pub(super) mod draining;
 pub(super) mod exchange;
 pub(super) mod merging;
+mod paging;
 pub(super) mod retry_queue;

@@ -2,13 +2,21 @@
 //!
 //! A window bounds what is unanswered, so a backlog drains as fast as the peer takes it, and never
 //! stands in the way of the batches that clients are waiting for.
+//!
+//! An answer is ten times as long as its question, and the link does not hold it back. So questions go
+//! only as fast as answers come, and those that were answered "not yet" are repeated only within a
+//! quota. A waiting backlog would otherwise fill a slow link, and shut out what it waits for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     EdgeId, LedgerId, Millis,
     batch::BatchId,
-    edge::{ledger::SETTLE_MS, links::Links, tuning::RETRY_MS},
+    edge::{
+        ledger::SETTLE_MS,
+        links::Links,
+        tuning::{RETRY_MS, ROUND_MS},
+    },
 };
 
 /// Keepers fold at most this many batches a round trip, but for those that they took first.
@@ -18,16 +26,31 @@ const WINDOW_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub(in crate::edge::ledger) struct RetryQueue {
     planned: BTreeMap<BatchId, (Millis, RetryKind)>,
-    by_time: BTreeSet<(Millis, u64, BatchId)>,
+    by_time: BTreeSet<Place>,
+    /// How many questions have been repeated in this round.
+    repeats: usize,
+    /// How many answers came in the last round, and in this one.
+    answers: [usize; 2],
     /// When each will count as lost, and its size.
     unanswered: BTreeMap<BatchId, (Millis, usize)>,
     unanswered_bytes: usize,
+}
+
+/// Orders the planned retries.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    is_repeat: bool,
+    at: Millis,
+    turn: u64,
+    id: BatchId,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::edge::ledger) enum RetryKind {
     /// Ask whether the peer has the batch. Retries are of this kind, so they add little load.
     Ask,
+    /// The same, of a peer that has the batch, but could not settle it yet.
+    Repeat,
     /// The peer lacks it: send it whole.
     Deliver,
     /// The same for a late batch, which the barrier holds until those of earlier turns have gone.
@@ -36,11 +59,9 @@ pub(in crate::edge::ledger) enum RetryKind {
 
 impl RetryKind {
     /// Its place in the queue. Late batches go at once and in turn, or held ones would fill the window.
-    fn place(self, at: Millis, id: BatchId) -> (Millis, u64, BatchId) {
-        match self {
-            Self::DeliverInTurn(turn) => (0, turn, id),
-            Self::Ask | Self::Deliver => (at, 0, id),
-        }
+    fn place(self, at: Millis, id: BatchId) -> Place {
+        let (at, turn) = if let Self::DeliverInTurn(turn) = self { (0, turn) } else { (at, 0) };
+        Place { is_repeat: self == Self::Repeat, at, turn, id }
     }
 }
 
@@ -62,14 +83,47 @@ impl RetryQueue {
         self.plan(id, RetryKind::Ask, arrived_at.unwrap_or(0).max(now));
     }
 
-    /// Makes every retry for `ledger` due now.
+    /// Makes every retry for `ledger` due now, whatever the quota.
     pub fn make_due(&mut self, ledger: LedgerId, now: Millis) {
         let planned = self.planned.range_mut(BatchId::first_of(ledger)..);
         for (&id, (at, retry)) in planned.take_while(|(id, _)| id.ledger == ledger) {
             self.by_time.remove(&retry.place(*at, id));
             *at = now.min(*at);
+            if *retry == RetryKind::Repeat {
+                *retry = RetryKind::Ask;
+            }
             self.by_time.insert(retry.place(*at, id));
         }
+    }
+
+    /// Begins a round. Returns the questions that it now repeats beyond the `quota`: the
+    /// first of each ledger if its pause is long, and the one that the quota has held up longest.
+    pub fn on_round(&mut self, quota: usize, now: Millis) -> Vec<BatchId> {
+        let of_next_ledger = |(id, _): &(&BatchId, _)| {
+            let ledger = LedgerId(id.ledger.0.checked_add(1)?);
+            self.planned.range(BatchId::first_of(ledger)..).next()
+        };
+        let firsts = std::iter::successors(self.planned.first_key_value(), of_next_ledger);
+        let is_long = |&(at, retry): &_| retry == RetryKind::Repeat && at > now + ROUND_MS;
+        let paused = firsts.filter(|it| is_long(it.1)).map(|(&id, _)| id);
+        let held_up = self.first_repeat().filter(|it| self.repeats >= quota && it.at <= now);
+        let probes = Vec::from_iter(paused.chain(held_up.map(|it| it.id)));
+        probes.iter().for_each(|&id| self.plan(id, RetryKind::Ask, now));
+        (self.repeats, self.answers) = (0, [self.answers[1], 0]);
+        probes
+    }
+
+    pub fn note_answers(&mut self, count: usize) {
+        self.answers[1] += count;
+    }
+
+    /// Whether as many answers are owed as have lately come in a round, and at least `quota`.
+    pub fn is_owed_a_round(&self, quota: usize) -> bool {
+        self.unanswered.len() >= quota.max(self.answers[0]).max(self.answers[1])
+    }
+
+    fn first_repeat(&self) -> Option<&Place> {
+        self.by_time.range(RetryKind::Repeat.place(0, BatchId::first_of(LedgerId(0)))..).next()
     }
 
     pub fn cancel(&mut self, id: BatchId) {
@@ -82,17 +136,22 @@ impl RetryQueue {
     }
 
     pub fn note_sent(&mut self, id: BatchId, bytes: usize, now: Millis) {
+        if let Some((_, RetryKind::Repeat)) = self.planned.get(&id) {
+            self.repeats += 1;
+        }
         self.cancel(id);
         self.unanswered.insert(id, (now + RETRY_MS, bytes));
         self.unanswered_bytes += bytes;
     }
 
     /// The next retry, if one is due and the window has room. [`Self::note_sent`] takes it off.
-    pub fn next(&self, now: Millis) -> Option<(BatchId, RetryKind)> {
-        let &(at, _, id) = self.by_time.first()?;
+    pub fn next(&self, quota: usize, now: Millis) -> Option<(BatchId, RetryKind)> {
+        let first_repeat = self.first_repeat().filter(|_| self.repeats < quota);
+        let first = self.by_time.first().filter(|it| !it.is_repeat);
+        let id = first.into_iter().chain(first_repeat).find(|it| it.at <= now)?.id;
         let has_room =
             self.unanswered.len() < WINDOW_BATCHES && self.unanswered_bytes < WINDOW_BYTES;
-        (at <= now && has_room).then(|| (id, self.planned[&id].1))
+        has_room.then(|| (id, self.planned[&id].1))
     }
 
     pub fn overdue(
