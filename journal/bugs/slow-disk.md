@@ -13,3 +13,18 @@ It is now ready after 43 s, in one run on a busy machine.
 **Cost.** Commits that take over a second are up to a tenth further apart. An edge whose machine restarts while it catches up is no longer vouched for, and asks its mates for their ledgers again.
 
 **Wrong guess.** The first two fixes seemed enough. The case then passed with about 3 s to spare.
+
+## A witness in memory was synced in every commit
+
+**How it showed.** Once tables came in pages, the case missed its 70 s in most runs. We logged each sync again. With the edge's folders on a disk, five runs took 49 to 54 s.
+With them on a tmpfs, where `faults/run` puts them, five of six runs failed, and 16 of their 40 syncs were of the witness.
+
+**Cause.** Only a masked witness counted as provisional, and one in memory is never masked. So the third fix above did nothing there.
+A real tmpfs syncs at once, but the case delays every `fsync` of the process. So users with a slow disk never met this part.
+
+**Fix.** A witness in memory is provisional without a mask. The test is `a_sync_is_skipped_only_between_two_provisional_witnesses`.
+We did not drop its syncs altogether, since the cases that make one fail would then test nothing.
+
+**Wrong guess.** That the next page had to be sent before the last was committed. These tables have about two pages.
+
+**Cost.** None.

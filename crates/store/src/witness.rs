@@ -157,12 +157,14 @@ impl Witness {
             return Ok(());
         };
         let mask = self.boot.filter(|_| term == Term::Provisional && self.outlives_reboot);
-        let stays_provisional = std::mem::take(&mut self.is_provisional) && mask.is_some();
+        // One in memory needs no mask to end with the boot.
+        let is_provisional = mask.is_some() || term == Term::Provisional && !self.outlives_reboot;
+        let stays_provisional = std::mem::take(&mut self.is_provisional) && is_provisional;
         let replaced = self.overwrite(file, id ^ mask.unwrap_or(0)).or_else(|_| file.set_len(0));
         let synced =
             replaced.and_then(|()| if stays_provisional { Ok(()) } else { file.sync_data() });
         synced.map_err(StoreError::at(&self.path))?;
-        (self.is_behind, self.is_provisional) = (false, mask.is_some());
+        (self.is_behind, self.is_provisional) = (false, is_provisional);
         Ok(())
     }
 
@@ -379,6 +381,13 @@ mod tests {
             // It takes writes, but cannot be synced.
             witness.swap_file(|_| fs::File::create("/dev/null").unwrap());
             assert_eq!(witness.record(7, terms[1]).is_ok(), skips);
+
+            let root = tempfile::tempdir().unwrap();
+            let mut in_memory = boot(root.path(), None, &[]);
+            in_memory.outlives_reboot = false;
+            in_memory.record(6, terms[0]).unwrap();
+            in_memory.swap_file(|_| fs::File::create("/dev/null").unwrap());
+            assert_eq!(in_memory.record(7, terms[1]).is_ok(), skips);
         }
     }
 }
