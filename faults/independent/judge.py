@@ -19,7 +19,7 @@ WRITES = ("write", "commit", "record")
 # The checks that a total breaks if it outlives its writes. That takes three lost disks.
 NEED_EXACT_TOTALS = {"nothing_lost", "all_or_none", "current_is_right", "no_doubt"}
 # The checks of a phone that rest on safe writes. Two lost disks may destroy some, and reset it.
-NEED_SAFE_WRITES = {"never_backward", "nothing_comes_back", "current_is_right"}
+NEED_SAFE_WRITES = {"never_backward", "nothing_comes_back"}
 # The checks that do not hold of a phone whose disk was damaged, or whose cluster was restored.
 NEED_NO_RESET = {"never_backward", "nothing_comes_back", "nothing_vanishes", "no_doubt"}
 
@@ -314,6 +314,8 @@ class Judge:
         if entry["op"] == "sync":  # A sync is judged by the safe writes that its edge had.
             lives = [life for name, life in self.has if name == entry["edge"]]
             had = self.safe[entry["edge"], max(lives)].copy()
+            if self.has_lost_two_disks(entry["end"]):  # A wiped edge may lack a third copy (stop 4).
+                had = self.narrowed(had, self.has[entry["edge"], max(lives)].edits | had.adds.keys())
             had.merge(self.agreed)
             for number in self.has[entry["edge"], max(lives)].edits & self.called_safe:
                 self.learn(had, number)
@@ -338,6 +340,14 @@ class Judge:
     def learn(self, bound, number):
         bound.edits.add(number)
         bound.dead |= self.replaces[number]
+
+    def narrowed(self, bound, numbers):
+        """What is left of a bound if it rests only on the last agreement, and on these updates."""
+        left = Bound(adds={n: add for n, add in bound.adds.items() if n in numbers})
+        left.merge(self.agreed)
+        for number in bound.edits & numbers:
+            self.learn(left, number)
+        return left
 
     def fault(self, entry):
         kind, node = entry["kind"], entry.get("node")
@@ -672,6 +682,9 @@ class Judge:
                 counts[row["id"]] < cap, "stops_at_cap", entry, f"ad {row['id']}, cap {cap}"
             )
         if told := self.current.pop((entry["node"], entry["life"]), None):
+            if self.has_lost_two_disks(entry["end"]):
+                updates = told.edits | told.adds.keys()
+                told = self.narrowed(told, {n for n in updates if self.outlasts_losses(n, entry)})
             if "campaigns" in rows:
                 self.check_variables(rows, told, entry, "current_is_right")
             for key in counts:

@@ -25,7 +25,8 @@ class Losses:
         self.of_edges = [loss for loss in self.all if loss["node"].isupper()]
         self.agreements = [entry["start"] for entry in past if entry["op"] == "quiet"]
         self.faults = [entry for entry in past if entry["op"] == "fault"]
-        self.edges = {entry["node"] for entry in past if entry.get("node", "").isupper()}
+        started = (fault["node"] for fault in self.faults if fault["kind"] == "start")
+        self.edges = {node for node in started if node.isupper()}
 
     def agreement_after(self, time: float) -> float:
         return min((at for at in self.agreements if at > time), default=NEVER)
