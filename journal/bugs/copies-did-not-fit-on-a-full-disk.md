@@ -6,10 +6,10 @@
 
 **Cause.** Each fix wrote, in one commit, as much as the phone held. A view took over every exact count of an erased download, since its own are rounded. A few hundred keys rewrote all 256 records of a set's lengths. And a folder of an earlier release had all its lengths still to copy.
 
-**Fix.** A view takes over only what decides its rows, which is nothing if it is as recent as the erased download. New lengths go into a small layer above the old ones. If `unsubscribe` does not fit, it tries again without copying the lengths of sets that the role may only read.
+**Fix.** A view takes over only what decides its rows, which is nothing if it is as recent as the erased download. New lengths go into a small layer above the old ones. If `unsubscribe` does not fit, it tries again, and copies only the longest length of each set that the role may only read. At first it copied none, and a write under a later grant did nothing.
 
-**Tests.** The cases `unsubscribing-fails-on-a-full-disk`, `updated-game-cannot-write-on-a-nearly-full-disk`, `small-change-of-a-large-set-needs-megabytes-free` and `old-folder-cannot-drop-a-set-on-a-full-disk`; `a_phone_writes_on_from_a_large_set_that_has_changed_often`.
+**Tests.** The cases `unsubscribing-fails-on-a-full-disk`, `updated-game-cannot-write-on-a-nearly-full-disk`, `small-change-of-a-large-set-needs-megabytes-free` and `old-folder-cannot-drop-a-set-on-a-full-disk`; `a_phone_writes_on_from_a_large_set_that_has_changed_often`, `a_phone_writes_on_from_an_old_download_that_it_dropped_on_a_full_disk`.
 
-**Cost.** Lengths that change take up to twice the room, and a write to a set reads a record of each layer.
+**Cost.** Lengths that change take up to twice the room, and a write to a set reads a record of each layer. After that second try, the phone writes each key of the set on from the longest length, so it beats more concurrent writes.
 
-**What is left.** After that second try, a write under a later grant may do nothing; a `known_issue_` test shows it. By reading, a copy still needs room where it is large and needed: for thousands of counts that only the erased download had brought, or for the lengths of an earlier release's download that the role may write, or that an update drops.
+**What is left.** By reading, a copy still needs room where it is large and needed: for thousands of counts that only the erased download had brought, or for the lengths of an earlier release's download that the role may write, or that an update drops.

@@ -222,7 +222,7 @@ impl Device {
         self.forget(disk, relation, |_| true);
     }
 
-    /// The same, where that did not fit. It copies no lengths of sets that the role may only read.
+    /// The same, where that did not fit. Of a set that the role may only read, it copies only the longest length.
     pub fn unsubscribe_on_a_full_disk(self, disk: &mut dyn Storage, relation: RelationId) {
         let apps = [&self.app, self.subscriptions.followed()].map(Arc::clone);
         let role = self.identity.role.clone();

@@ -76,10 +76,11 @@ fn a_phone_writes_on_from_a_set_that_it_no_longer_holds() {
 }
 
 #[test]
-#[should_panic(expected = "the remove did nothing")]
-fn known_issue_an_old_download_dropped_on_a_full_disk_leaves_no_lengths_for_a_later_grant() {
+fn a_phone_writes_on_from_an_old_download_that_it_dropped_on_a_full_disk() {
     let (mut cluster, mut phone) = start(1);
-    write_at(&mut cluster, 0, 1, TallyOp::Insert);
+    for (key, op) in [(1, TallyOp::Insert), (2, TallyOp::Insert), (2, TallyOp::Remove)] {
+        write_at(&mut cluster, 0, key, op);
+    }
     assert_eq!(muted(&mut cluster), [1]);
     phone.device.subscribe(&mut phone.disk, id("muted")).unwrap();
     assert!(phone.sync(&mut cluster, 0).current);
@@ -91,8 +92,9 @@ fn known_issue_an_old_download_dropped_on_a_full_disk_leaves_no_lengths_for_a_la
     device.unsubscribe_on_a_full_disk(&mut phone.disk, id("muted"));
     phone.update(APP.clone());
     write(&mut phone, 1, TallyOp::Remove);
+    write(&mut phone, 2, TallyOp::Insert);
     phone.drain(&mut cluster, 0);
-    assert!(muted(&mut cluster).is_empty(), "the remove did nothing");
+    assert_eq!(muted(&mut cluster), [2]);
 }
 
 fn is_of_lengths(key: &[u8]) -> bool {

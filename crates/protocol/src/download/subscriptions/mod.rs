@@ -202,7 +202,8 @@ impl Subscriptions {
             let mut levels = subscription.levels(disk, &self.holder);
             subscription.erase(disk);
             self.take_over(disk, &levels);
-            levels.retain(|&(set, _), _| needs_lengths(set));
+            let others = levels.extract_if(.., |&(set, _), _| !needs_lengths(set)).collect();
+            set_lengths::keep_longest(disk, [self.holder.app(), self.followed()], &others);
             self.keep_lengths(disk, &levels);
         }
     }

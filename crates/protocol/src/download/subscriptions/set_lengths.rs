@@ -20,7 +20,7 @@ use super::{slice::Levels, update::bound_key};
 use crate::{
     Storage,
     download::{DownloadError, Item, Piece},
-    storage::require,
+    storage::{Space, require},
     stored,
 };
 
@@ -55,6 +55,25 @@ pub(crate) fn keep<'a>(
     shelves.into_iter().for_each(|(shelf, buckets)| shelf.keep(disk, buckets));
 }
 
+/// Where there is no room for those: keeps the longest of each set, which then stands for all its keys.
+pub(super) fn keep_longest(disk: &mut dyn Storage, apps: [&App; 2], levels: &Levels) {
+    let mut sets = BTreeMap::<_, Level>::new();
+    levels.iter().for_each(|((set, _), level)| _ = sets.entry(*set).or_default().merge(level));
+    for (set, level) in sets.into_iter().filter(|it| apps.iter().any(|app| is_set(app, it.0))) {
+        let level = level.joined(&longest(disk, set));
+        disk.put(&longest_key(set), &stored::encode(&level));
+    }
+}
+
+fn longest(disk: &mut dyn Storage, set: RelationId) -> Level {
+    let record = disk.get(&longest_key(set));
+    record.and_then(|it| require(stored::decode(&it).ok(), "set", disk)).unwrap_or_default()
+}
+
+fn longest_key(set: RelationId) -> Vec<u8> {
+    Space::Device.key(&[b"longest", &set.0.to_be_bytes()])
+}
+
 /// Keeps those that `piece` brings. It is of `relation`, as the first of the `apps` defines it.
 pub(super) fn keep_from_piece(
     disk: &mut dyn Storage,
@@ -80,12 +99,15 @@ pub(super) fn keep_from_piece(
 
 /// What is kept for `key`: the bottom, if nothing is or `tally` is no set.
 pub(crate) fn get(disk: &mut dyn Storage, app: &App, tally: RelationId, key: &Key) -> Level {
-    let forms = Form::ALL.into_iter().filter(|_| is_set(app, tally));
-    let kept = forms.filter_map(|form| {
+    if !is_set(app, tally) {
+        return Level::default();
+    }
+    let of_any_key = longest(disk, tally);
+    let kept = Form::ALL.into_iter().filter_map(|form| {
         let (shelf, bucket, number) = form.place(app, tally, key)?;
         Some(shelf.get(disk, bucket, number))
     });
-    kept.fold(Level::default(), |longest, level| longest.joined(&level))
+    kept.fold(of_any_key, |longest, level| longest.joined(&level))
 }
 
 /// Erases the lengths of the days that `holder` has closed.
