@@ -8,8 +8,13 @@
 
 **Fix.** A function of its own, `IsWritten`, is false of `NULL`. It is hashed as the old one was, so no file's version and no view's edition changes. Lookups run at the holder, so nothing that is sent differs.
 
-**Test.** The case `closed-day-puts-every-key-in-the-set`.
+**What that hash hid,** as a check of the fix found. `apply` changed nothing if a file only spelled out the old meaning. Views are now compared by these functions too, and a file that differs only in them is refused, with advice. Any other digest for it would change that of stored files.
+And a game of `2c0f1acd` was current with the wrong rows. It is now told that it is not, while a row of such a view looks up a closed day.
 
-**Cost.** A game of `2c0f1acd` goes on syncing, and has the wrong rows until it is updated.
+**Tests.** The cases `closed-day-puts-every-key-in-the-set`, `apply-takes-a-changed-view-for-the-same` and `old-game-is-current-with-other-rows-on-a-closed-day`.
+
+**Cost.** Such a game has the wrong rows until it is updated, and each of its syncs tries other edges. Each costs its edge a pass over the view's keys.
+
+**What is left.** An edge does not see a closed day that the holder works out itself, as from `CURRENT_DATE` or for a local tally. There the old game is still called current.
 
 **Not taken.** To add `IS NOT NULL` to the plan. Folders hold the plan's hash, so a stored file would have become another one.

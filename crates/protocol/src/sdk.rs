@@ -34,6 +34,7 @@ pub(crate) fn features() -> Features {
         Feature::RelayV1,
         Feature::ChunksV1,
         Feature::BatchPiecesV1,
+        Feature::ClosedKeysV1,
         Feature::SlicesV1,
         Feature::BasisV1,
     ])

@@ -22,8 +22,23 @@ impl App {
         if let Some(fault) = misread::find(self.source()).into_iter().find(is_new) {
             return Err(fault.in_source(self.source()));
         }
+        old.into_iter().try_for_each(|old| self.check_told_apart(old))?;
         let mut reads = self.grants().iter().filter(|grant| grant.right == Right::Read);
         reads.try_for_each(|grant| self.check_unmatched(grant, old))
+    }
+
+    /// Replicas know a file by its digest, so one with that of `old` can change nothing.
+    fn check_told_apart(&self, old: &Self) -> Result<(), SqlError> {
+        let mut relations = self.relations().filter(|_| self.digest() == old.digest());
+        let Some((_, view)) = relations.find(|&(id, _)| !self.reads_alike(old, id)) else {
+            return Ok(());
+        };
+        let message = format!(
+            "`{}` would change on closed days, in a way that edges and games cannot tell from the file in force",
+            view.name
+        );
+        let help = "write it in another way, such as with the two sides of IS DISTINCT FROM swapped, or change anything else too";
+        Err(locate(self.source(), &view.name, None, message, help))
     }
 
     /// A grant that gives away rows outside its view must say so, unless it gave them before.

@@ -64,7 +64,7 @@ impl App {
             let columns = &app.get(relation)?.columns;
             let Factors { plans, layout } = Factors::of(app, relation);
             let factors = Vec::from_iter(plans.iter().map(|plan| Origins::of(app, plan)));
-            Some(digest(&(columns, factors, layout.places())))
+            Some((digest(&(columns, factors, layout.places())), app.look_alikes(relation)))
         };
         meaning(self).is_some_and(|mine| Some(mine) == meaning(other))
     }

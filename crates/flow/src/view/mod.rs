@@ -3,6 +3,7 @@
 mod ahead;
 mod basis;
 mod bounds;
+mod closed_keys;
 mod contents;
 pub(crate) mod cut;
 mod derivation;

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use bytes::Bytes;
-use driftwood_flow::Claims;
+use driftwood_flow::{Calendar, Claims};
 use driftwood_lattice::{DotSet, Lattice};
 use driftwood_wire::{Features, device::Feature};
 
@@ -310,6 +310,7 @@ impl OpenSync {
         // The device's later file may have the same edition, with limits that these bounds do not suit.
         reply.may_be_stale |=
             lacks_file && downloads.clone().any(|it| app.has_stacked_gates(it.relation));
+        reply.may_be_stale |= has_lists && self.misreads_closed_keys(state);
         let takes_removals = self.relay.takes_part();
         let answer = |download: &download::Request| {
             let safe = &mut state.edits.safe;
@@ -341,6 +342,18 @@ impl OpenSync {
         let pieces = downloads.map(answer).collect();
         reply.lacks_own_updates |= has_lists && self.has_uncounted_news(state, io);
         reply.encode(pieces)
+    }
+
+    /// Whether the device's library may list other rows than this edge, since a day has closed.
+    fn misreads_closed_keys(&self, State { edits, amendments, .. }: &State) -> bool {
+        let (app, date) = (&amendments.safe_version.app, amendments.charter.date);
+        let calendar = Calendar { today: date, agreed: date };
+        !self.features.has(Feature::ClosedKeysV1)
+            && self.downloads.iter().map(|it| it.relation).any(|view| {
+                app.may_read_closed_keys(view)
+                    && app.may_read(&self.role, view)
+                    && edits.safe.replica().looks_up_closed_day(view, calendar)
+            })
     }
 
     /// Whether its lists may change once they show the device's own updates, of all its writers together.
