@@ -12,4 +12,4 @@ demand, that it stay below that total, could be met only by telling a role somet
 - *Ask all three keepers for the writer's mark, after a roll call.* That is sound. It needs a new question between edges, and a list on the phone of the writers that it has let go of.
   And the reset that follows takes every such number to 0, also those whose adds were not lost, since the phone does not remember which writer added to which key.
 
-**The test.** `a_tally_that_a_phone_may_only_write_reads_as_what_it_wrote_whatever_the_cluster_has`.
+**The test.** `known_issue_a_phone_keeps_its_lost_adds_to_a_tally_that_it_may_only_write`.

@@ -144,6 +144,19 @@ fn a_write_that_a_later_policy_forbids_is_refused_whole_and_kept_and_holds_up_no
 }
 
 #[test]
+#[should_panic(expected = "a refused write has counted")]
+fn known_issue_a_restored_phone_delivers_a_write_that_was_refused() {
+    let (mut cluster, mut phone) = (confined_cluster(), on_side(APP.clone(), 1));
+    let (write, backup) = (phone.show(2, 1), phone.disk.clone());
+    phone.sync(&mut cluster, 0);
+    assert_eq!(phone.device.stage(write), Stage::Refused);
+    cluster.apply(0, APP.clone());
+    phone.restore(&backup);
+    phone.sync(&mut cluster, 0);
+    assert_eq!(cluster.settled_count(2), 0, "a refused write has counted");
+}
+
+#[test]
 fn a_write_that_an_edge_took_before_the_policy_is_never_called_refused() {
     for is_cut_off in [false, true] {
         let (mut cluster, mut phone) = (Cluster::new(3), on_side(APP.clone(), 1));

@@ -72,6 +72,10 @@ fn a_call_that_fits_in_no_batch_is_sent_in_small_ones() {
     assert!(first_small_batch(after_a_call_of(30_000)).encode().len() <= 32 << 10);
 
     let mut phone = Phone::new("a");
+    phone.show(1, Updates::COUNT_MAX + 1);
+    assert!((1..Updates::COUNT_MAX).contains(&first_small_batch(phone).len()));
+
+    let mut phone = Phone::new("a");
     let votes = ["a", "b"].map(|song| (id("votes"), song.into(), TallyOp::Add(60)));
     phone.device.write(&mut phone.disk, votes).unwrap();
     assert_eq!(first_small_batch(phone).len(), 1);

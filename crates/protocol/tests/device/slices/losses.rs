@@ -55,3 +55,20 @@ fn a_key_outside_the_slice_does_not_make_every_sync_check_again() {
     assert!(player.sync(&mut cluster, 2).current);
     assert_eq!(player.requests, requests + 1);
 }
+
+#[test]
+#[should_panic(expected = "a capped ad is back")]
+fn known_issue_a_phone_that_returns_to_earlier_claims_has_forgotten_their_counts() {
+    let (mut cluster, mut player) = (Cluster::targeted(3, 1..3, 3..4), Player::of(&["chess"]));
+    cluster.cut_off.insert(2);
+    cluster.count_at(0, 1, 100);
+    for (game, seat, ads) in [("chess", 0, [2]), ("go", 0, [3])] {
+        player.switch_to(&[game]);
+        player.sync(&mut cluster, seat);
+        assert_eq!(player.ads(), ads);
+    }
+    player.restart();
+    player.switch_to(&["chess"]);
+    player.sync(&mut cluster, 2);
+    assert!(!player.ads().contains(&1), "a capped ad is back");
+}
