@@ -91,7 +91,7 @@ impl Sending {
         self.misses = if taken > self.taken { 0 } else { self.misses + 1 };
         self.taken = self.taken.max(taken);
         // Behind a load balancer, what one edge lacks may always go to another.
-        let is_any = self.misses % 3 == 2;
+        let is_any = self.misses >= 2;
         let places = Vec::from_iter((0..count).filter(|place| is_any || lacking >> place & 1 == 1));
         if places.is_empty() {
             return false;
