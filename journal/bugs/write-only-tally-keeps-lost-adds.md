@@ -13,3 +13,6 @@ demand, that it stay below that total, could be met only by telling a role somet
   And the reset that follows takes every such number to 0, also those whose adds were not lost, since the phone does not remember which writer added to which key.
 
 **The test.** `known_issue_a_phone_keeps_its_lost_adds_to_a_tally_that_it_may_only_write`.
+
+**It is open again,** since that definition proved no limit. The third way was then built. The phone notes the last 16 runs that keepers call folded, and its checks claim those. The edge asks a keeper as for an empty upload, so it needs no new question, and asks again after a roll call.
+That passed the strict test. It was not taken, because a phone then keeps a trace of writers that it has let go of, which `more_writers_than_fit_in_one_request_are_all_delivered_and_forgotten` forbids. It should note only the writers that wrote such a tally.
