@@ -42,7 +42,7 @@ impl OpenCheck {
         io: &mut Io,
     ) -> Self {
         io.note("devices_checked");
-        let is_paced = !may_guess(caller, debts, io.now);
+        let is_paced = owed_ms(caller, debts, io.now) > CREDIT_MS;
         let mut totals = if is_paced { Vec::new() } else { claimed.unpack() };
         let has_passed_over = keep_visible(&mut totals, caller, state);
 
@@ -109,9 +109,15 @@ impl OpenCheck {
     }
 }
 
-/// Whether an answer to `caller` may depend on how a number of its choice compares with an exact total.
+fn owed_ms(caller: &Caller, debts: &Debts, now: Millis) -> Millis {
+    debts.owed_ms(AccountId::of(caller, Account::Checks), now)
+}
+
+/// Whether a lookup for `caller` may depend on how a number of its choice compares with an exact total.
+///
+/// A lookup can do without that, and a check cannot. So the last of the credit is left to checks.
 pub(super) fn may_guess(caller: &Caller, debts: &Debts, now: Millis) -> bool {
-    debts.owed_ms(AccountId::of(caller, Account::Checks), now) <= CREDIT_MS
+    owed_ms(caller, debts, now) + LACKING_MS <= CREDIT_MS
 }
 
 pub(super) fn charge_high_guess(caller: &Caller, debts: &mut Debts, io: &mut Io) {

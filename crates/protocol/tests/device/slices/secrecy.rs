@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use driftwood_lattice::Lane;
 use driftwood_protocol::{
-    Cell, LedgerId, Request, Response, SafePrefix, SyncReply, SyncRequest, Unreflected, Update,
-    Updates, Verdict, download::Fetch,
+    Cell, Check, Claims, LedgerId, Request, Response, SafePrefix, SyncReply, SyncRequest,
+    Unreflected, Update, Updates, Verdict, download::Fetch,
 };
 use driftwood_wire::{
     Features,
@@ -203,4 +203,23 @@ fn unreflected_updates_probe_no_count_of_another_slice_and_its_own_only_slowly()
     assert_eq!([is_looked_up(1, 1), is_looked_up(1, 1000)], [false, true]);
     (0..10).for_each(|_| assert!(is_looked_up(1, 1000)));
     assert!(is_looked_up(1, 1));
+}
+
+#[test]
+fn a_phones_own_updates_leave_it_the_credit_for_a_check() {
+    let mut cluster = cluster();
+    cluster.count_at(0, 1, 60);
+    let mut player = Player::synced(&["chess"], &mut cluster);
+    let cell = Cell { tally: id("impressions"), lane: Lane::Up, key: 1.into() };
+    let mut unreflected = Unreflected::new(LedgerId(0));
+    unreflected.extend([Update { cell, amount: 1000 }]);
+    let session = player.device.begin_sync();
+    let exchange = player.phone.device.request(&mut player.phone.disk, &session).unwrap();
+    let claims = Claims { totals: Updates::pack(&[]).encode(), ..Claims::default() };
+    let check = Some(Box::new(Check { claims, ticket: None }));
+    let request = SyncRequest { unreflected: vec![unreflected], check, ..exchange.request };
+    for attempt in 0..20 {
+        let reply = cluster.sync(0, player.identity.caller(), &request);
+        assert_eq!(reply.verdict, Some(Verdict::Held), "attempt {attempt}");
+    }
 }
