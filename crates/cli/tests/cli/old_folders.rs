@@ -7,7 +7,8 @@ use std::{
 };
 
 use driftwood_edge::cluster::Addresses;
-use driftwood_protocol::STORAGE_VERSION;
+use driftwood_protocol::{STORAGE_VERSION, Storage};
+use driftwood_store::{Options, Store};
 use serde_json::{Value as Json, json};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -130,6 +131,25 @@ fn assert_everything_counts_once(site: &mut Site) {
     (0..EDGES).for_each(|seat| site.kill(seat));
     site.start(0..EDGES);
     assert_counts(&site.desk, &counts);
+}
+
+/// Otherwise the other tests would pass without migrating those.
+#[test]
+fn the_folders_of_each_version_have_every_kind_of_record() {
+    for version in [2, 3, 6, 7, 8, 9] {
+        let desk = &unpack(version).desk;
+        let kinds =
+            [(2, "checkpoint"), (3, "edit"), (4, "batch"), (5, "book"), (6, "mark"), (7, "tree")];
+        // No other of these versions wrote one.
+        let floor = (version == 3).then_some((3, (15, "floor")));
+        for (seat, (space, kind)) in kinds.map(|it| (0, it)).into_iter().chain(floor) {
+            let folder = desk.path(&format!("driftwood-cluster/data/{seat}"));
+            let options = Options { witness_folder: desk.path("witnesses") };
+            let mut records = 0;
+            Store::open(&folder, options).unwrap().scan(&[space], &mut |_, _| records += 1);
+            assert!(records > 0, "edge {seat} of version {version} has no {kind}");
+        }
+    }
 }
 
 #[test]

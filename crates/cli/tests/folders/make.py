@@ -7,6 +7,8 @@
 Version 3 was made in the same way by 33c14bf, version 6 by 9cbd458, version 7 by 64657575,
 version 8 by 359c24dc, and version 9 by b61d631c.
 
+`old_folders.rs` checks that each archive has every kind of record.
+
 Do not run it again to make a test pass: the point of the folders is that they never change.
 """
 
@@ -170,12 +172,6 @@ def main():
     run("device phone insert seen 2")
     run("device new-phone add impressions 3 --amount 400")
 
-    # A checkpoint, a log, unfolded batches, folded totals, marks and the tree.
-    # Since version 9, some are only in the redo log.
-    redo = pathlib.Path("driftwood-cluster/data/0/driftwood.redo")
-    for space in [2, 3, 4, 5, 6, 7]:
-        assert records("driftwood-cluster/data/0", [space]) or any(redo.read_bytes()), space
-    assert records("driftwood-cluster/data/3", [15]) or int(sys.argv[2]) > 4, "a floor"
     os.remove("profile.toml")
     with tarfile.open(ARCHIVE, "w:xz") as archive:
         for name in sorted(os.listdir()):

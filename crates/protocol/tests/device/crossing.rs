@@ -181,6 +181,16 @@ fn a_phone_is_given_a_file_once_and_only_until_every_edge_has_it() {
 }
 
 #[test]
+fn a_phone_that_first_meets_a_file_when_every_edge_has_it_is_given_nothing_to_carry() {
+    let (mut scene, mut visitor) = apart(Tuning::default());
+    scene.heal();
+    let file_bytes = apply_more(&mut scene).source().len();
+    assert!(visitor.given(&mut scene, 0).len() > file_bytes);
+    scene.cluster.run(30_000);
+    (0..4).for_each(|seat| assert_eq!(visitor.given(&mut scene, seat).len(), 0, "edge {seat}"));
+}
+
+#[test]
 fn a_phone_that_takes_small_pieces_is_still_given_all_the_edits() {
     let (mut scene, mut visitor) = apart(Tuning::default());
     (0..20).for_each(|_| scene.write(0, Write::Table(update("items", 0, 3, body(10_000)))));
