@@ -74,7 +74,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 
 **Checks, and the bugs that they found**
 - [bugs](bugs/README.md): one file for each bug of the last round, what the fixes cost, and the last runs
-- [checking-flow](checking-flow.md), [checking-replies](checking-replies.md), [large-loads](large-loads.md), [a-cheaper-load-tool](a-cheaper-load-tool.md), [simulation](simulation.md), [seeds-to-scripts](seeds-to-scripts.md), [excuses](excuses.md), [judging-the-guarantee](judging-the-guarantee.md), [model-checking](model-checking.md)
+- [checking-flow](checking-flow.md), [checking-replies](checking-replies.md), [large-loads](large-loads.md), [a-cheaper-load-tool](a-cheaper-load-tool.md), [simulation](simulation.md), [seeds-to-scripts](seeds-to-scripts.md), [excuses](excuses.md), [judging-the-guarantee](judging-the-guarantee.md), [stricter-judges](stricter-judges.md), [model-checking](model-checking.md)
 - [slow-links](slow-links.md): playing a phone's link, and what that showed
 - [serving-packs](serving-packs.md): `sendfile` against TLS, and thousands of slow readers in bounded memory
 - [network-threads](network-threads.md): bursts that follow the link, tokens checked once, more threads, the allocator, and shared streams

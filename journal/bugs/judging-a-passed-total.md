@@ -100,4 +100,4 @@ With late copies, 7,000 histories had no failure, as the code settled: 2,000 fro
 Three planted bugs survived at first. One changed nothing, one script sent two batches where it meant one, and one showed that a carrier sent a batch twice for no reason.
 
 Seed 880740 of `--double-losses` ended in a doubt for no reason at `08db9b75`, before [those five fixes](#doubt-within-the-guarantee). It passes in later builds, with and without late copies.
-We did not trace it, so it may only play another history now.
+[A later trace](../stricter-judges.md#older-failures-at-their-own-commits) showed that those fixes cure it.

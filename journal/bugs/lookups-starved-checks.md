@@ -1,6 +1,6 @@
 # Clones of a phone were never current again
 
-**Found by** the simulator's sweeps: seed 510000044 of `--forks` at `de3b896b`, alone and with three other kinds. Seed 511001001 later failed in the same words.
+**Found by** the simulator's sweeps: seed 510000044 of `--forks` at `de3b896b`, alone and with three other kinds. Seed 511001001 failed likewise. Both pass with the fix.
 
 **How it showed.** Six copies of one phone synced once a second at a lone edge. Five were told "not current" at each sync, for the whole 30 s. No answer was wrong.
 

@@ -35,8 +35,8 @@ pub(super) struct Debt {
     readings: Vec<Reading>,
     /// How many disks each had lost.
     losses: Vec<u32>,
-    /// The seat and tenure of a replaced machine that still ran, and what it had.
-    ghost: Option<(EdgeId, u64, Reading)>,
+    /// The seat and tenure of a replaced machine that still ran, what it had, and the losses until then.
+    ghost: Option<(EdgeId, u64, Reading, Vec<u32>)>,
 }
 
 impl Debt {
@@ -99,6 +99,9 @@ impl World {
                     self.check_is_safe(claim)?;
                     self.note_safe_edit(edge, claim);
                 }
+            }
+            (Some(Call::Operator(Job::Prepare(claims))), Response::Prepared(_)) => {
+                self.note_stamp(edge, &claims.clone())
             }
             (_, Response::Amended(testimony)) if testimony.has_handed_over => {
                 self.node(edge).has_new_disk = false;
@@ -235,7 +238,10 @@ impl World {
     pub fn debt(&self) -> Debt {
         let readings = self.edges.iter().map(|node| node.reading.clone()).collect();
         let losses = self.edges.iter().map(|node| node.losses).collect();
-        let ghost = self.ghost.as_ref().map(|it| (it.seat, it.tenure, it.reading.clone()));
+        let ghost = self
+            .ghost
+            .as_ref()
+            .map(|it| (it.seat, it.tenure, it.reading.clone(), it.losses.clone()));
         Debt { since: self.now, disks_lost: self.record.disks_lost, readings, losses, ghost }
     }
 
@@ -299,11 +305,8 @@ impl World {
         let Some(process) = &self.edges[usize::from(edge.0)].process else { return Ok(()) };
         let layout = &process.edge.charter().layout;
         let is_ahead = |&mate: &EdgeId| {
-            // What a mate shows only to its own readers is sent to no edge, full or not.
-            let shares_all = self.edge(mate).is_some_and(|it| !it.shows_adds_of_its_own());
-            let has_more =
-                |it: &Reading| !mine.dots.covers(&it.dots) || shares_all && !mine.covers(it);
-            self.read_edge(mate).is_ok_and(|it| it.covers(&mine) && has_more(&it))
+            let theirs = self.read_edge(mate).ok().zip(self.edge(mate));
+            theirs.is_some_and(|(it, mate)| it.covers(&mine) && !mine.covers(&it.shared_by(mate)))
         };
         let is_sound = |&(mate, since): &(EdgeId, Millis)| {
             self.is_untroubled((edge, mate), since) && !self.edges[usize::from(mate.0)].disk.is_full
@@ -348,11 +351,14 @@ impl World {
         let (mates, mut rest): (Vec<_>, Vec<_>) = others.partition(|&it| shares_ledger(edge, it));
 
         let may_all_be_lost = self.record.disks_lost > debt.disks_lost;
-        // A new edge that has not heard of a replacement takes the earlier machine for that seat.
-        let covers_ghost = debt.ghost.as_ref().is_some_and(|(seat, tenure, reading)| {
-            process.edge.charter().roster.tenure(*seat) == *tenure && node.reading.covers(reading)
+        // An edge that has never heard of a replacement takes the earlier machine for that seat. One that
+        // has lost a disk since may have forgotten it.
+        let covers_ghost = debt.ghost.as_ref().is_some_and(|(seat, tenure, reading, losses)| {
+            (is_first || losses.get(usize::from(edge.0)) == Some(&node.losses))
+                && process.edge.charter().roster.tenure(*seat) == *tenure
+                && node.reading.covers(reading)
         });
-        let has_a_state = is_first && covers_ghost || mates.iter().chain(&rest).any(covers);
+        let has_a_state = covers_ghost || mates.iter().chain(&rest).any(covers);
         ensure!(may_all_be_lost || has_a_state, "it has no edge's state");
         for &mate in &mates {
             let seat = usize::from(mate.0);

@@ -66,7 +66,8 @@ pub(super) enum Excuse {
     /// Its request was lost or refused, or it was only prepared.
     NeverStored,
     Destroyed,
-    /// A phone that was cloned with its witness wrote another update under the same stamp.
+    /// A phone that was cloned with its witness wrote another update under the same stamp, which may
+    /// have been first at every keeper.
     SharesStamp,
     /// It has outlived its ledger's disks. One of them had it, or its phone or the keepers say that
     /// it is in doubt. No phone has been told since that it counts.
@@ -87,7 +88,7 @@ impl Contents {
     }
 
     /// Whether it holds this very update, and not another under its stamp, as far as can be told.
-    fn holds_itself(&self, claim: &Claim) -> bool {
+    pub fn holds_itself(&self, claim: &Claim) -> bool {
         let Some(stamp) = claim.stamp() else { return false };
         self.runs.iter().filter(|run| stamp.is_in(run)).any(|run| match &run.form {
             StoredForm::Batch(body) => Updates::decode(body).is_ok_and(|updates| {
@@ -322,7 +323,9 @@ impl World {
                 let is_excused = claim.told == Told::Nothing || claim.is_void();
                 return Ok(is_excused.then_some(Excuse::NeverStored));
             }
-            _ if self.record.shares_stamp(claim) => return Ok(Some(Excuse::SharesStamp)),
+            _ if self.record.shares_stamp(claim) => {
+                return Ok((!self.record.is_due_as_a_twin(claim)).then_some(Excuse::SharesStamp));
+            }
             _ if self.record.is_stamp_reused(claim) => {
                 bail!("{} was never forked, but wrote twice under {stamp:?}", claim.writer)
             }

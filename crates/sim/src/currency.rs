@@ -2,32 +2,63 @@
 //! list current, it must show what each of its mates showed five seconds before.
 //!
 //! Only a mate that may have seemed silent is excused. The edge's own faults excuse nothing.
+//! Counts are due of each ledger that has no such keeper, and of all the others too if no edge may have seemed silent.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Result, ensure};
 use driftwood_lattice::Lattice;
-use driftwood_protocol::{EdgeId, Millis};
+use driftwood_protocol::{EdgeId, LedgerId, Millis};
 
-use super::{assurances::FRESH_MS, record::Reading, world::World};
+use super::{
+    assurances::FRESH_MS,
+    holdings::raised,
+    record::{Effect, Reading, Record},
+    world::World,
+};
 
 /// A mate whose turns take longer may seem silent.
 const TURN_MAX_MS: Millis = 1000;
 
 /// What one run of an edge has shown in the last five seconds, and just before. Oldest first.
 #[derive(Default)]
-pub(super) struct Shown(VecDeque<(Millis, Reading)>);
+pub(super) struct Shown(VecDeque<Sight>);
+
+struct Sight {
+    at: Millis,
+    reading: Reading,
+    /// The adds that were on its disk. A fork's need not count.
+    adds: Vec<(LedgerId, Effect)>,
+}
 
 impl Shown {
-    pub fn note(&mut self, reading: Reading, now: Millis) {
-        self.0.push_back((now, reading));
-        while self.0.get(1).is_some_and(|&(at, _)| at + FRESH_MS <= now) {
+    pub fn note(&mut self, seat: EdgeId, reading: Reading, record: &Record, now: Millis) {
+        let held = record.claims.iter().filter(|it| {
+            matches!(it.effect, Effect::Adds(..))
+                && it.spread.holders.contains(&seat)
+                && !record.forked.contains(&it.writer)
+        });
+        let adds = held.filter_map(|it| Some((it.stamp()?.ledger, it.effect))).collect();
+        self.0.push_back(Sight { at: now, reading, adds });
+        while self.0.get(1).is_some_and(|it| it.at + FRESH_MS <= now) {
             self.0.pop_front();
         }
     }
 
-    fn at(&self, time: Millis) -> Option<&Reading> {
-        self.0.iter().rfind(|&&(at, _)| at <= time).map(|(_, reading)| reading)
+    fn at(&self, time: Millis) -> Option<&Sight> {
+        self.0.iter().rfind(|it| it.at <= time)
+    }
+}
+
+impl Sight {
+    /// Whether `reading` has these counts, as far as the adds of `ledgers` account for them.
+    fn is_counted_in(&self, reading: &Reading, ledgers: &[LedgerId]) -> bool {
+        let adds = self.adds.iter().filter(|it| ledgers.contains(&it.0)).map(|it| it.1);
+        raised(BTreeMap::new(), adds).into_iter().all(|(place, sum)| {
+            let [mine, theirs] = [reading, &self.reading].map(|it| it.level(place));
+            reading.is_closed(place)
+                || mine.up >= sum.up.min(theirs.up) && mine.down >= sum.down.min(theirs.down)
+        })
     }
 }
 
@@ -41,24 +72,38 @@ impl World {
         }
         let (layout, mut judged) = (&edge.charter().layout, 0);
         let mates = layout.ledgers_of(id).flat_map(|it| layout.keepers(it)).copied();
-        let (sound, excused): (Vec<_>, Vec<_>) = mates.filter(|&it| it != id).partition(|&mate| {
-            let node = &self.edges[usize::from(mate.0)];
-            let routes = [(id, mate), (mate, id)].map(|it| self.network.troubled_until.get(&it));
-            self.edge(mate).is_some_and(|it| it.charter().layout == *layout)
-                && node.stopped == 0
-                && !node.disk.is_full
-                && node.turn_ms + node.commit_ms <= TURN_MAX_MS
-                && node.troubled_until.max(node.thawed_at) <= since
-                && routes.iter().flatten().all(|&&until| until <= self.now)
-        });
+        let is_sound = |from: EdgeId, other: EdgeId| {
+            let node = &self.edges[usize::from(other.0)];
+            let routes =
+                [(from, other), (other, from)].map(|it| self.network.troubled_until.get(&it));
+            other == id
+                || self.edge(other).is_some_and(|it| it.charter().layout == *layout)
+                    && node.stopped == 0
+                    && !node.disk.is_full
+                    && node.turn_ms + node.commit_ms <= TURN_MAX_MS
+                    && node.troubled_until.max(node.thawed_at) <= since
+                    && routes.iter().flatten().all(|&&until| until <= self.now)
+        };
         // Otherwise a mate may have counts that reach this edge by another way, or not at all.
-        let has_same_sources =
-            layout.ledgers().len() == 1 && excused.is_empty() && self.record.disks_lost == 0;
-        for mate in sound {
+        let is_intact = self.record.disks_lost == 0;
+        let is_whole = |&ledger: &LedgerId| {
+            is_intact && layout.keepers(ledger).iter().all(|&it| is_sound(id, it))
+        };
+        let whole = Vec::from_iter(layout.ledgers_of(id).filter(is_whole));
+        let has_same_sources = || {
+            whole.len() == layout.ledgers().len()
+                || is_intact
+                    && layout.edges().all(|from| layout.edges().all(|it| is_sound(from, it)))
+        };
+        for mate in mates.filter(|&it| it != id && is_sound(id, it)) {
             let process = self.edges[usize::from(mate.0)].process.as_ref();
             let Some(due) = process.and_then(|it| it.shown.at(since)) else { continue };
-            let is_fresh =
-                |it: &Reading| it.dots.covers(&due.dots) && (!has_same_sources || it.covers(due));
+            let is_fresh = |it: &Reading| {
+                it.dots.covers(&due.reading.dots)
+                    && (whole.is_empty()
+                        || it.covers(&due.reading)
+                        || due.is_counted_in(it, &whole) && !has_same_sources())
+            };
             ensure!(
                 is_fresh(&self.edges[usize::from(id.0)].reading) || is_fresh(&self.read_edge(id)?),
                 "edge {id} is current without what edge {mate} showed five seconds ago"

@@ -296,6 +296,7 @@ impl World {
         let contents = disk.contents().clone();
         if !Arc::ptr_eq(before, &contents) || process.was_alone || is_alone(&process.edge, id) {
             self.note_stored(id, &contents);
+            self.note_firsts(id, before, &contents);
             self.note_spread(id, false);
         }
         Ok(())
@@ -433,14 +434,9 @@ impl World {
         self.check_shows_only_what_has_spread(id, &reading)
             .with_context(|| format!("edge {id}"))?;
         let now = self.now;
-        let node = self.node(id);
+        let node = &mut self.edges[usize::from(id.0)];
         if let Some(process) = &mut node.process {
-            let mut shared = reading.clone();
-            // What it shows only to its own readers is sent to no edge.
-            if process.edge.shows_adds_of_its_own() {
-                shared.levels.clear();
-            }
-            process.shown.note(shared, now);
+            process.shown.note(id, reading.shared_by(&process.edge), &self.record, now);
         }
         node.reading.advance(reading).with_context(|| format!("edge {id}"))?;
         if let Some(process) = node.process.as_ref().filter(|_| node.is_damaged || !node.was_whole)

@@ -21,6 +21,8 @@ pub(super) struct Ghost {
     pub tenure: u64,
     /// What it showed when it was replaced.
     pub reading: Reading,
+    /// How many disks each edge had lost by then.
+    pub losses: Vec<u32>,
     clock_ahead_ms: u64,
 }
 
@@ -44,7 +46,8 @@ impl World {
         let (disk, clock_ahead_ms) = (node.disk.clone(), node.clock_ahead_ms);
         if let Some(process) = node.process.take_if(|_| is_haunted) {
             let (edge, disk, reading) = (process.edge, disk.clone(), node.reading.clone());
-            self.ghost = Some(Ghost { seat, edge, disk, tenure, reading, clock_ahead_ms });
+            let losses = self.edges.iter().map(|node| node.losses).collect();
+            self.ghost = Some(Ghost { seat, edge, disk, tenure, reading, losses, clock_ahead_ms });
             let for_ms = self.rng.random_range(1..8000);
             self.after(for_ms, Event::Undo(Undo::EndGhost));
         }

@@ -273,7 +273,7 @@ fn compare_rows(device: &Device, replica: &Replica, id: RelationId) -> Result<()
 }
 
 /// What `levels` come to after these writes.
-fn raised(
+pub(super) fn raised(
     mut levels: BTreeMap<Place, Level>,
     effects: impl Iterator<Item = Effect>,
 ) -> BTreeMap<Place, Level> {

@@ -35,6 +35,7 @@ mod seals;
 mod slices;
 mod spread;
 mod tokens;
+mod twins;
 mod upgrades;
 mod verdict;
 mod world;

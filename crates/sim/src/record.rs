@@ -7,8 +7,10 @@ use std::{
 
 use anyhow::{Result, ensure};
 use driftwood_flow::{Date, Key, RelationId, Rows, TallyKind, TallyOp};
-use driftwood_lattice::{DotSet, Lattice, Level};
-use driftwood_protocol::{Doubts, EdgeId, LedgerId, Millis, RequestId, Update, VersionId};
+use driftwood_lattice::{DotSet, Lane, Lattice, Level};
+use driftwood_protocol::{
+    Cell, Doubts, Edge, EdgeId, LedgerId, Millis, RequestId, Update, VersionId,
+};
 
 use super::{
     copies::{Copies, Name},
@@ -84,6 +86,8 @@ pub(super) struct Claim {
     pub has_other_doubt: bool,
     /// Whether a phone that knew of its ledger's seal has called it safe.
     pub outlives_seal: bool,
+    /// Whether some keeper has stored its write before any other under the same stamps.
+    pub was_first_at_a_keeper: bool,
     /// Once it has been on some disk.
     pub name: Option<Name>,
     pub copies: Copies,
@@ -184,6 +188,7 @@ impl Record {
             is_in_doubt: false,
             has_other_doubt: false,
             outlives_seal: false,
+            was_first_at_a_keeper: false,
             name: None,
             copies: Copies::default(),
             spread: Spread::default(),
@@ -233,8 +238,7 @@ impl Record {
     }
 
     pub fn is_stamp_reused(&self, claim: &Claim) -> bool {
-        let sharers = self.claims.iter().filter(|other| other.stamp() == claim.stamp());
-        claim.stamp().is_some() && sharers.count() > 1
+        self.under_stamp_of(claim).count() > 1
     }
 
     /// Whether every keeper of the sealed ledger reports the write's writer, and its amount.
@@ -386,7 +390,26 @@ impl Reading {
             && other
                 .levels
                 .iter()
-                .all(|(place, level)| self.is_closed(*place) || self.levels[place].covers(level))
+                .all(|(place, level)| self.is_closed(*place) || self.level(*place).covers(level))
+    }
+
+    /// A place that was first written after the reading is at the bottom.
+    pub fn level(&self, place: Place) -> Level {
+        self.levels.get(&place).copied().unwrap_or_default()
+    }
+
+    /// This reading of `edge`, without what that shows only to its own readers.
+    pub fn shared_by(&self, edge: &Edge) -> Self {
+        let mut shared = self.clone();
+        for (&place, Level { up, down }) in &mut shared.levels {
+            for (lane, total) in
+                [(Lane::Up, up), (Lane::Down, down)].into_iter().filter(|it| *it.1 > 0)
+            {
+                let cell = Cell { tally: place.0, lane, key: key_of(place) };
+                *total = edge.shared_total(&cell).min(*total);
+            }
+        }
+        shared
     }
 
     /// Moves on to a later reading, which must not have gone backward.

@@ -192,18 +192,33 @@ impl World {
             *self.paths.entry("doubts_checked").or_default() += 1;
         }
         let reported: u64 = doubts.writers.iter().map(|&(_, updates)| updates).sum();
-        let probes: u64 = sums.iter().map(|sum| u64::from(sum.amount.count_ones())).sum();
+        ensure!(
+            reported >= told.len() as u64,
+            "edge {keeper} reports {reported} updates of {told:?}"
+        );
         // A total that is found after the seal also hides what was called safe before, which has no writer listed.
-        let event = "totals_found_without_batches";
-        let mut edges = self.edges.iter().filter_map(|node| node.process.as_ref());
-        let has_found = self.paths.contains_key(event)
-            || edges.any(|it| it.edge.status(0).events.contains_key(event));
-        let least = if has_found { 0 } else { probes }.max(told.len() as u64);
-        ensure!(reported >= least, "edge {keeper} reports {reported} updates of {least}");
+        let core = self.edge(keeper).context("it has just answered")?;
+        let mut due = BTreeMap::<_, u64>::new();
+        for claim in self.record.claims_for(ledger) {
+            let Some((probe, stamp)) = Probe::of_effect(claim.effect).zip(claim.stamp()) else {
+                continue;
+            };
+            let Some(sum) = sums.iter().find(|sum| probe.is_in(sum)) else { continue };
+            let is_hidden = core.has_found_lost_total(ledger, &sum.cell)
+                && self.record.may_be_under_a_lost_total(claim);
+            *due.entry(stamp.writer).or_default() += u64::from(!is_hidden);
+        }
+        for (writer, due) in due {
+            let listed = doubts.writers.iter().find(|it| it.0 == writer).map_or(0, |it| it.1);
+            ensure!(listed >= due, "edge {keeper} reports {listed} updates of {due} by {writer}");
+            *self.paths.entry("doubts_matched_to_writers").or_default() += due;
+        }
         Ok(())
     }
 
     /// Adds 1 to a count at each of `edges`, and checks that every edge then shows just that.
+    ///
+    /// A total that has outlived its writes may hide some, if a status has said so, and they are not called safe.
     pub fn count_exactly_at(&mut self, edges: &[EdgeId]) -> Result<()> {
         self.run_for(8000)?;
         let (tally, key) = (relation("impressions"), 0);
@@ -211,11 +226,20 @@ impl World {
             Ok(world.read_edge(edge)?.levels.get(&(tally, key)).map_or(0, |level| level.up))
         };
         let expected = count(self, edges[0])? + edges.len() as u64;
+        let cores = self.layout.edges().filter_map(|edge| self.edge(edge));
+        let lost = cores.flat_map(|it| it.status(self.now).ledgers).map(|it| it.lost).max();
+        let first = self.record.claims.len();
         for &edge in edges {
             let write = self.tally_write((tally, key, TallyOp::Add(1)));
             self.write_at(edge, write, false);
         }
         self.run_for(8000)?;
+        let may_be_hidden =
+            |it: &&Claim| it.told < Told::Safe && self.record.may_be_under_a_lost_total(it);
+        let unsafe_adds =
+            self.record.claims[first..][..edges.len()].iter().filter(may_be_hidden).count();
+        let least = expected - lost.unwrap_or(0).min(unsafe_adds as u64);
+        let expected = count(self, edges[0])?.clamp(least, expected);
         for edge in self.layout.edges() {
             let shown = count(self, edge)?;
             ensure!(shown == expected, "edge {edge} counts {shown}, and not {expected}");

@@ -31,6 +31,8 @@ pub(super) struct Spread {
     left_out: usize,
     /// It had more disks before the cluster shrank.
     has_shrunk: bool,
+    /// A cluster of one or two has put its total in a stamp, which a client may take to any edge, at any time.
+    is_under_a_stamp: bool,
     /// At some time enough disks were lost or given up for a total to have outlived it.
     pub may_be_outlived: bool,
 }
@@ -49,6 +51,7 @@ impl Spread {
             && (self.left_out == 0
                 || has_left_its_keepers
                 || self.has_shrunk
+                || self.is_under_a_stamp
                 || !self.lost.is_empty())
     }
 }
@@ -111,6 +114,18 @@ impl World {
         }
     }
 
+    /// Notes that `seat` has prepared a stamp for these `claims`.
+    pub fn note_stamp(&mut self, seat: EdgeId, claims: &[usize]) {
+        if self.edge(seat).is_none_or(|it| it.charter().layout.edges().count() >= DISKS) {
+            return;
+        }
+        let places = Vec::from_iter(claims.iter().map(|&it| self.record.claims[it].effect.place()));
+        for Claim { spread, effect, .. } in &mut self.record.claims {
+            spread.is_under_a_stamp |=
+                spread.may_be_published() && places.contains(&effect.place());
+        }
+    }
+
     /// Notes the updates that are left on no disk, or only on those that nobody waits for.
     pub fn note_outlived(&mut self) {
         let is_given_up = |&edge: &EdgeId| self.layout.stage(edge) == Some(Stage::Retired);
@@ -155,13 +170,17 @@ impl World {
     }
 
     /// Once edges agree, each count has all that the books hold. If it has more, it has outlived its
-    /// writes, and some edge's status must say so.
+    /// writes. The status of their own ledger must say so, and by how much unless it is sealed.
     pub fn judge_totals(&self, edges: &[&Edge], reading: &Reading) -> Result<()> {
         for edge in self.layout.edges() {
             self.check_shows_only_what_has_spread(edge, reading)?;
         }
-        let mut books = edges.iter().flat_map(|edge| edge.status(self.now).ledgers);
-        let is_reported = books.any(|it| it.lost + it.uncounted > 0 || it.destroyed || it.sealed);
+        let (mut reported, mut sealed, mut excess) = (BTreeMap::new(), BTreeSet::new(), 0);
+        for book in edges.iter().flat_map(|edge| edge.status(self.now).ledgers) {
+            let most = reported.entry(book.id).or_default();
+            *most = (book.lost + book.uncounted).max(*most);
+            sealed.extend(book.sealed.then_some(book.id));
+        }
         let adds = self.record.claims.iter().filter(|it| matches!(it.effect, Effect::Adds(..)));
         for place @ (tally, key) in BTreeSet::from_iter(adds.filter_map(|it| it.effect.place())) {
             for lane in [Lane::Up, Lane::Down] {
@@ -174,12 +193,28 @@ impl World {
                     in_books <= shown,
                     "{name}[{key}] is {shown}, but the books hold {in_books}"
                 );
-                ensure!(
-                    in_books == shown || is_reported,
-                    "{name}[{key}] is {shown}, the books hold {in_books}, and no status says so"
-                );
+                if in_books == shown {
+                    continue;
+                }
+                let is_outlived = |it: &&Claim| {
+                    it.effect.place() == Some(place) && self.record.may_be_outlived(it)
+                };
+                let outlived = self.record.claims.iter().filter(is_outlived);
+                let own = BTreeSet::from_iter(outlived.filter_map(|it| Some(it.stamp()?.ledger)));
+                if own.is_disjoint(&sealed) {
+                    excess += shown - in_books;
+                    ensure!(
+                        own.iter().any(|ledger| reported.get(ledger) > Some(&0)),
+                        "{name}[{key}] is {shown}, the books hold {in_books}, and no status of {own:?} says so"
+                    );
+                }
             }
         }
+        let told: u64 = reported.values().sum();
+        ensure!(
+            excess <= told,
+            "totals stand {excess} above the books, and status says {reported:?}"
+        );
         Ok(())
     }
 }

@@ -42,22 +42,40 @@ struct Due {
 impl World {
     /// Returns how long it took until everything agreed.
     pub fn heal_and_judge(&mut self) -> Result<u64> {
-        self.drawing_apart(Self::await_agreement)
+        self.drawing_apart(Self::judge_the_end)
     }
 
-    fn await_agreement(&mut self) -> Result<u64> {
+    fn judge_the_end(&mut self) -> Result<u64> {
         let stragglers_ms = if self.mix.weather.stragglers > 0.0 { 10_000 } else { ROUND_MS };
         self.heal();
         if self.mix.change_gap_ms.is_some() || self.mix.replace_after_s.is_none() {
             self.finish_changes()?;
         }
-        if self.mix.replace_after_s.is_some() {
-            self.finish_repairs()?;
-        }
         let healed_at = self.now;
         self.run_for(stragglers_ms)?;
+        let mut lost = self.await_agreement(healed_at)?;
+        let agreed_at = self.now;
+        // Agreement does not wait for repairs, and must hold again once they have ended.
+        if self.mix.replace_after_s.is_some() {
+            self.finish_repairs()?;
+            lost = self.await_agreement(self.now)?;
+        }
+        if self.mix.has_export {
+            self.judge_export(&lost)?;
+        }
+        self.count_fates()?;
+        self.layout.edges().for_each(|edge| self.kill(edge));
+        if lost.iter().any(|&ledger| Some(ledger) != self.record.sealed) {
+            *self.paths.entry("unfounded_ledgers_lost").or_default() += 1;
+            return Ok(0);
+        }
+        Ok(agreed_at - healed_at)
+    }
+
+    /// Has the phones sync until all agree. Returns the ledgers that are lost.
+    fn await_agreement(&mut self, healed_at: Millis) -> Result<Ledgers> {
         let mut agreement = None;
-        let lost = loop {
+        loop {
             let round = self.now;
             let is_reconciled = self.reconcile_versions()?;
             self.note_doubts()?;
@@ -72,22 +90,12 @@ impl World {
             let agreed = self.judge_edges(&lost);
             agreement = self.judge_current_phones(agreement, agreed.as_ref().ok())?;
             match agreed.and_then(|it| self.judge_phones(&it, round, &lost)) {
-                Ok(()) if is_reconciled => break lost,
+                Ok(()) if is_reconciled => return Ok(lost),
                 Ok(()) => ensure!(!is_late, "30 s after healing, the last file is not in force"),
                 Err(why) if is_late => bail!("30 s after healing, {why:#}"),
                 Err(_) => {}
             }
-        };
-        if self.mix.has_export {
-            self.judge_export(&lost)?;
         }
-        self.count_fates()?;
-        self.layout.edges().for_each(|edge| self.kill(edge));
-        if lost.iter().any(|&ledger| Some(ledger) != self.record.sealed) {
-            *self.paths.entry("unfounded_ledgers_lost").or_default() += 1;
-            return Ok(0);
-        }
-        Ok(self.now - healed_at)
     }
 
     /// A keeper that has never been whole cannot be told from a wiped one. If published updates then
@@ -96,8 +104,18 @@ impl World {
     fn lost_unfounded_ledgers(&self) -> Ledgers {
         let processes = self.edges.iter().filter_map(|node| node.process.as_ref());
         let ledgers = processes.flat_map(|process| process.edge.status(self.now).ledgers);
-        // A maximum or a set shows that the ledger had a past, as a sum does.
-        let is_outlived = |it: &Claim| it.spread.may_be_outlived || self.record.may_be_outlived(it);
+        // A maximum or a set shows that the ledger had a past, as a sum does, but only if it got out.
+        let is_shown = |effect| match effect {
+            Effect::Adds(place, level) | Effect::Reaches(place, level) => {
+                self.edges.iter().any(|node| {
+                    node.reading.is_closed(place) || node.reading.level(place).covers(&level)
+                })
+            }
+            _ => false,
+        };
+        let is_outlived = |it: &Claim| {
+            (it.spread.may_be_outlived || self.record.may_be_outlived(it)) && is_shown(it.effect)
+        };
         let has_lost_a_total = |ledger| self.record.claims_for(ledger).any(is_outlived);
         let destroyed =
             ledgers.filter(|it| it.destroyed && has_lost_a_total(it.id)).map(|it| it.id);
@@ -122,6 +140,7 @@ impl World {
     }
 
     fn judge_edges(&self, lost: &Ledgers) -> Result<Agreement> {
+        ensure!(self.layout.edges().eq(self.layout.present()), "an edge has not rejoined");
         let edges = self
             .layout
             .edges()

@@ -109,9 +109,16 @@ impl Edge {
         self.state.ledgers.carried().into_iter()
     }
 
-    /// Whether its readers see adds that are in none of the totals that it shares. For checks only.
-    pub fn shows_adds_of_its_own(&self) -> bool {
-        self.state.tree.is_overlay_ahead()
+    /// The total of `cell` that it shares with other edges. Its own readers may see more. For checks only.
+    pub fn shared_total(&self, cell: &Cell) -> u64 {
+        let tree = &self.state.tree;
+        tree.cells.find(cell).map_or(0, |slot| tree.total_at(slot))
+    }
+
+    /// Whether its copy of a sealed `ledger` has found a lost total of `cell` since the seal. For checks only.
+    pub fn has_found_lost_total(&self, ledger: LedgerId, cell: &Cell) -> bool {
+        let slot = self.state.tree.cells.find(cell);
+        slot.is_some_and(|slot| self.state.ledgers.has_found_lost_total(ledger, slot))
     }
 
     /// Whether it has folded a writer's update number `seq`. Its disk says so only later. For checks only.

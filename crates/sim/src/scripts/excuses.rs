@@ -97,7 +97,7 @@ fn a_fork_excuses_only_the_updates_that_share_a_stamp_and_no_count_goes_back() -
     world.run_for(1000)?;
     world.network.mend(&routes);
     let shared = Some(Excuse::SharesStamp);
-    assert_eq!(world.excuses()?, [None, shared, None, shared]);
+    assert_eq!(world.excuses()?, [None, None, None, shared]);
     Ok(())
 }
 

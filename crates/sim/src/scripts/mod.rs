@@ -14,6 +14,7 @@ mod excuses;
 mod export;
 mod gaps;
 mod healing;
+mod judges;
 mod losses;
 mod once_failed;
 mod order;

@@ -77,6 +77,10 @@ impl Ledgers {
         in_doubt.with(&noted_before.within(id.run()).into())
     }
 
+    pub fn has_found_lost_total(&self, ledger: LedgerId, slot: Slot) -> bool {
+        self.books.get(&ledger).is_some_and(|book| book.lost_totals.get(slot) > 0)
+    }
+
     /// The page of a sealed ledger's record that follows the writer `after`.
     pub fn doubts(
         &mut self,
