@@ -129,7 +129,8 @@ pub fn write_field(output: &mut Vec<u8>, text: &str, separator: u8) {
         byte == separator || matches!((byte, separator), (b'"' | b'\r' | b'\n', _) | (b'\\', b'\t'))
     };
     // PostgreSQL takes an unquoted `\.` for the end of the data.
-    if matches!(text, "" | r"\N" | r"\.")
+    if matches!(text, r"\N" | r"\.")
+        || text.trim_ascii().is_empty()
         || text.starts_with('\u{feff}')
         || text.bytes().any(is_special)
     {

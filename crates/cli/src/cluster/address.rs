@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use driftwood_edge::cluster::Addresses;
 use serde::{Deserialize, Serialize};
 
@@ -58,5 +58,7 @@ fn host_and_port(text: &str) -> Result<(&str, Option<u16>)> {
     {
         bail!(FORM);
     }
+    // The resolver would read 5 as 0.0.0.5.
+    ensure!(!host.bytes().all(|it| it.is_ascii_digit()), "{host} is a number, and no host; {FORM}");
     Ok((host, port))
 }

@@ -285,3 +285,13 @@ fn sql_settings_and_keys_that_were_saved_on_windows_start_a_cluster() {
     fs::write(desk.path("bad.toml"), "edges = []\rca = \"\"\rtoken = abc\r").unwrap();
     desk.fails("schema --profile bad.toml", "line 3: ");
 }
+
+#[test]
+fn a_line_of_spaces_is_a_row_of_one_text_column_only_in_quotes() {
+    let desk = Desk::new(EVERY_KIND);
+    let _cluster = desk.up(1);
+    let import = |file| desk.feed("import tags --format csv", file);
+    assert_says(&import("tag\nnew\n  \n").unwrap_err(), "line 3: it has only spaces");
+    import("tag\n\"  \"\n").unwrap();
+    assert_eq!(desk.run("export tags --format csv"), "tag\n\"  \"\n");
+}

@@ -242,3 +242,11 @@ fn a_device_is_not_current_while_its_role_is_unknown_or_may_not_read_what_it_hol
     desk.run("device phone unsubscribe ads");
     assert_says(&desk.run("device phone sync"), "Safe and current");
 }
+
+#[test]
+fn a_second_seat_or_a_count_is_not_taken_for_an_address() {
+    let desk = Desk::new(PINECREST);
+    for line in ["cluster init 5", "cluster replace 4 5", "cluster replace 4 host:7400,5"] {
+        desk.fails(line, "5 is a number, and no host");
+    }
+}

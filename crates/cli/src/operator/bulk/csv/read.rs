@@ -145,11 +145,15 @@ impl Reader<'_> {
         let may_be_key = !is_alone
             && self.null.is_some_and(|null| !null.is_empty())
             && self.relation.columns[..self.relation.key_len].iter().all(is_textual);
-        let may_be_spaces = is_alone && self.header.columns.len() > 1;
+        let may_be_spaces = is_alone && !self.is_one_text_column();
         let is_empty = |Field { bytes, is_quoted }: Field| {
             !is_quoted && (bytes.is_empty() || may_be_spaces && bytes.trim_ascii().is_empty())
         };
         !may_be_key && record.fields().all(is_empty)
+    }
+
+    fn is_one_text_column(&self) -> bool {
+        matches!(self.header.columns[..], [Some(column)] if column.ty == Type::Text)
     }
 
     fn row(&self, record: &Record) -> Result<JsonRow> {
@@ -163,6 +167,11 @@ impl Reader<'_> {
         ensure!(
             !first.is_some_and(|it| it.bytes.starts_with("\u{feff}".as_bytes())),
             "it has a byte order mark, so a second file starts here; import each file by itself"
+        );
+        let is_spaces = |it: Field| !it.bytes.is_empty() && it.bytes.trim_ascii().is_empty();
+        ensure!(
+            !(self.is_one_text_column() && first.is_some_and(is_spaces)),
+            "it has only spaces; delete them, or if they are a row's text, put them in quotes"
         );
         let is_name = |(field, name): (Field, &String)| field.bytes == name.as_bytes();
         let quoted = || record.fields().map(|it| it.is_quoted);
