@@ -34,8 +34,9 @@ impl Cipher {
         self.close(&stamp_purpose(caller), &stamp.encode())
     }
 
-    pub fn open_stamp(&self, caller: &Caller, text: &str) -> Option<Stamp> {
-        Stamp::decode(&self.open(&stamp_purpose(caller), text)?).ok()
+    /// The stamp, still encoded.
+    pub fn open_stamp(&self, caller: &Caller, text: &str) -> Option<Vec<u8>> {
+        self.open(&stamp_purpose(caller), text)
     }
 
     pub fn read_token(&self, token: &ReadToken) -> String {

@@ -104,10 +104,12 @@ pub(super) async fn commit(
     body: Body,
 ) -> Result<Json<WriteReply>, Failure> {
     let limit_bytes = service.commit_limit_bytes(&caller);
-    let (CommitRequest { stamp, wait, token }, _charge) =
+    let (CommitRequest { stamp, wait, token }, body) =
         service.receive_json(body, limit_bytes).await?;
-    let stamp = service.open_stamp(&caller, &stamp)?;
+    let stamp = service.open_stamp(&caller, stamp)?;
     let earlier = service.reach(token).await?;
+    service.take_room(&caller, &body).await?;
+    let stamp = Stamp::decode(&stamp).map_err(Refusal::from)?;
     let request = Request::Commit(earlier.iter().fold(stamp, Stamp::after), wait.into());
     let response = match (service.inbox.request(request).await?, earlier) {
         (Response::Written(Durability::Safe, own), Some(earlier)) => {
@@ -136,9 +138,9 @@ impl Pinned {
     }
 
     /// Under a key that has been dropped or lost, nothing tells a stamp that has counted from a forged one.
-    fn open_stamp(&self, caller: &Caller, text: &str) -> Result<Stamp, Failure> {
+    fn open_stamp(&self, caller: &Caller, text: String) -> Result<Vec<u8>, Failure> {
         let keys = self.keyring.keys();
-        keys.cipher.open_stamp(caller, text).ok_or_else(|| {
+        keys.cipher.open_stamp(caller, &text).ok_or_else(|| {
             let advice = "commit a stamp unchanged, with the subject and role that prepared it";
             if self.keyring.expects_a_seal_key(&keys) {
                 let message = format!(
