@@ -26,6 +26,8 @@ export class DataPage {
   /** @type {Map<string, Row> | null} The rows of the answer before, by key. */
   #earlier = null;
   #lastTookMs = 0;
+  /** The button that has asked for the page being read. It is disabled meanwhile, which takes its focus. */
+  #pressed = "";
 
   /**
    * @param {Edge} edge
@@ -70,8 +72,18 @@ export class DataPage {
       return !page.rows.length && h("p.note", `No ${more}rows${isSearch ? " match" : ""}.`);
     };
     /** @type {(text: string, starts: false | (string | null)[]) => Content} */
-    const turn = (text, starts) =>
-      h("button", { id: text.toLowerCase(), disabled: !starts, onClick: () => starts && this.#turnTo(starts) }, text);
+    const turn = (text, starts) => {
+      const onClick = () => {
+        this.#pressed = text;
+        if (starts) this.#turnTo(starts);
+      };
+      const ref = (/** @type {HTMLElement | null} */ button) => {
+        if (!button || !page || this.#pressed !== text) return;
+        this.#pressed = "";
+        if (document.activeElement === document.body) button.focus({ preventScroll: true });
+      };
+      return h("button", { id: text.toLowerCase(), disabled: !starts, onClick, ref }, text);
+    };
     const age = page && ageS > 5 && `, as of ${duration(Math.round(ageS))} ago`;
     const scope = sliced_by.length ? "for this token" : "in all";
     const slicing = `each reader gets its own rows, by ${sliced_by.join(", ")} in its token. For another's, give \`driftwood read\` or \`why\` \`--claim\` or \`--subject\``;
@@ -161,8 +173,7 @@ export class DataPage {
       cell: ({ key, row: { [name]: value } }) => {
         const isFresh = earlier && earlier.get(key)?.[name] !== value;
         // A new value is a new element, so that it flashes again.
-        const properties = { key: String(value), title: type === "TEXT" ? value : null };
-        return h(isFresh ? "span.value.fresh" : "span.value", properties, shown(type, value));
+        return h(`span.value${type === "TEXT" ? ".text" : ""}${isFresh ? ".fresh" : ""}`, { key: String(value) }, shown(type, value));
       },
     }));
     if (why) {

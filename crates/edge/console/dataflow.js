@@ -86,7 +86,7 @@ export class DataflowPage {
     }
     const [operator] = label.split(" ");
     const details = label.slice(operator.length + 1).replace(/^\[([^[]*)\]$/, "$1");
-    return h(`.node${classes}`, { style, title: label }, h("", h("strong", operator), h(".figures", flow)), h("code", details));
+    return h(`.node${classes}`, { style, title: label, tabindex: 0 }, h("", h("strong", operator), h(".figures", flow)), h("code", details));
   }
 }
 

@@ -58,7 +58,7 @@ function nothingToRead({ heartbeat: { answer: me } }) {
 
 /** @param {Session} session */
 function silence(session) {
-  const { heartbeat, edges } = session;
+  const { heartbeat } = session;
   const me = heartbeat.answer;
   /** @param {string} url */
   const link = (url) => {
@@ -70,7 +70,7 @@ function silence(session) {
     };
     return h("a.button", { key: url, href: `${url}/console/${location.hash}`, onClick }, url.replace("https://", ""));
   };
-  const others = (edges.answer?.serving ?? []).filter((url) => url !== me?.url).slice(0, OTHER_EDGES_SHOWN).sort();
+  const others = session.otherEdges.slice(0, OTHER_EDGES_SHOWN).sort();
   const age = h("span", { "aria-live": "off" }, duration(Math.round(heartbeat.ageS)));
   return banner(
     "bad",

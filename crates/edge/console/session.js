@@ -65,6 +65,12 @@ export class Session {
     return this.heartbeat.waitedMs > HEARTBEAT_LATE_MS;
   }
 
+  /** Their addresses, but for those that the last survey found down. The page may not ask them itself. */
+  get otherEdges() {
+    const down = (this.#clusterPage.poll.answer?.edges ?? []).filter(({ status }) => !status).map(({ url }) => url);
+    return (this.edges.answer?.serving ?? []).filter((url) => url !== this.heartbeat.answer?.url && !down.includes(url));
+  }
+
   /** Opens the page that the address names, or else the first that this token may use. */
   route() {
     const destination = this.destinations.find(({ link }) => link === location.hash) ?? this.destinations.at(0);

@@ -113,3 +113,39 @@ fn an_update_keeps_scrolling_selection_focus_and_a_click_that_has_begun() {
     });
     browser.sees("#why", "In ads");
 }
+
+#[test]
+fn long_texts_and_operators_can_be_read_whole_and_next_keeps_the_focus() {
+    let tests = Vec::from_iter((0..20).map(|n| format!("body <> 'word {n}'"))).join(" AND ");
+    let desk = Desk::new(&format!(
+        "CREATE TABLE notes (id BIGINT PRIMARY KEY, body TEXT);
+         CREATE VIEW rest AS SELECT * FROM notes WHERE {tests}; GRANT ALL ON notes, rest TO operator;"
+    ));
+    let _cluster = desk.up(1);
+    let body = "far   apart".repeat(15);
+    let rows = (0..70).map(|id| format!("{}\n", json!({"id": id, "body": body})));
+    desk.feed("import notes", &String::from_iter(rows)).unwrap();
+    let browser = Browser::open(&link(&desk));
+    let clipped = |selector: &str| {
+        format!(
+            "[...document.querySelectorAll('{selector}')]
+                .filter((it) => it.scrollWidth > it.clientWidth + 1 || it.scrollHeight > it.clientHeight + 1)"
+        )
+    };
+
+    browser.click("nav a[href=\"#data/notes\"]");
+    browser.sees("#rows", &body);
+    assert_eq!(browser.evaluate(&format!("{}.length", clipped(".value"))), 0);
+    browser.click("#next:enabled");
+    browser.sees("#rows tbody td", "20");
+    assert_eq!(browser.evaluate("document.activeElement.id"), "next");
+
+    browser.click("nav a[href=\"#dataflow\"]");
+    browser.sees("#graph", "word 0");
+    browser.evaluate(&format!("{}[0].parentElement.focus()", clipped(".node code")));
+    assert_eq!(browser.count(".node:focus"), 1);
+    assert_eq!(
+        browser.evaluate(&format!("{}.length", clipped(".node:focus, .node:focus code"))),
+        0
+    );
+}

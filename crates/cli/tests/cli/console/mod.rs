@@ -60,6 +60,8 @@ fn the_console_sees_an_edge_die_and_its_ledger_fall_short() {
 
     cluster.kill(0);
     browser.sees("#notice", "does not answer");
+    let dead = format!("#notice a[href^=\"{}/\"]", desk.profile().edges[4]);
+    assert_eq!((browser.count("#notice a"), browser.count(&dead)), (4, 0));
 }
 
 #[test]
