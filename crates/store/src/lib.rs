@@ -24,6 +24,7 @@ mod witness;
 
 pub use error::StoreError;
 pub use held::Held;
+pub use log::intact_log_bytes;
 pub use redo::Replay;
 pub use salvage::Wreck;
 pub use seat::Seat;

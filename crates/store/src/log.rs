@@ -100,6 +100,11 @@ pub(crate) fn cut(folder: &Path) -> Result<(), StoreError> {
     cut.map_err(StoreError::at(path(folder)))
 }
 
+/// How much of SQLite's `log` is whole commits. It scans the rest as the opening of a store does.
+pub fn intact_log_bytes(log: &[u8]) -> u64 {
+    read_tail(log).expect("memory can be read").start
+}
+
 fn read_tail(mut log: impl Read) -> io::Result<Tail> {
     let (mut tail, mut header, mut frame) = (Tail::default(), [0; HEADER_BYTES], [0; FRAME_BYTES]);
     if !fill(&mut log, &mut header)? {

@@ -7,11 +7,13 @@ mod files;
 mod flow;
 mod lattice;
 mod pgoutput;
+mod postgres;
 mod redo;
 mod rises;
 mod slices;
 mod sockets;
 mod values;
+mod wal;
 
 /// Named inputs.
 pub type Samples = Vec<(String, Vec<u8>)>;
@@ -27,7 +29,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 29] = [
+pub static TARGETS: [Target; 32] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
@@ -54,6 +56,9 @@ pub static TARGETS: [Target; 29] = [
     Target { name: "lattice", run: lattice::pair, samples: lattice::pairs },
     Target { name: "redo-log", run: redo::log, samples: redo::bodies },
     Target { name: "pgoutput", run: pgoutput::message, samples: pgoutput::messages },
+    Target { name: "replication", run: postgres::stream, samples: postgres::streams },
+    Target { name: "database-url", run: postgres::url, samples: postgres::urls },
+    Target { name: "wal", run: wal::log, samples: wal::pages },
     Target { name: "http", run: sockets::request, samples: sockets::requests },
     Target { name: "link", run: sockets::link, samples: sockets::links },
     Target { name: "bearer-token", run: sockets::token, samples: sockets::tokens },

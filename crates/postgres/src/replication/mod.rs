@@ -13,7 +13,7 @@ use postgres_protocol::message::{
     frontend,
 };
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf},
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, WriteHalf},
     time::timeout,
 };
 
@@ -33,7 +33,7 @@ pub struct Replication {
 }
 
 /// The reading half of a [`Replication`].
-pub struct Incoming(BufReader<ReadHalf<Box<dyn Socket>>>);
+pub struct Incoming(BufReader<Box<dyn AsyncRead + Send + Unpin>>);
 
 /// The writing half of a [`Replication`].
 pub struct Outgoing(WriteHalf<Box<dyn Socket>>);
@@ -68,7 +68,7 @@ impl Replication {
         let opening = async {
             let (socket, certificate_hash) = socket::open(database).await?;
             let (reader, writer) = tokio::io::split(socket);
-            let incoming = Incoming(BufReader::with_capacity(READ_BUFFER_BYTES, reader));
+            let incoming = Incoming::new(reader);
             let mut connection = Self { incoming, outgoing: Outgoing(writer) };
             connection.log_in(&database.config, certificate_hash).await?;
             connection.await_ready().await.map(|()| connection)
@@ -101,6 +101,11 @@ impl Replication {
 }
 
 impl Incoming {
+    /// Reads a server's messages from `reader`.
+    pub fn new(reader: impl AsyncRead + Send + Unpin + 'static) -> Self {
+        Self(BufReader::with_capacity(READ_BUFFER_BYTES, Box::new(reader)))
+    }
+
     /// The stream's next message, or `None` at its end. If this is cancelled, drop the connection.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
         loop {
