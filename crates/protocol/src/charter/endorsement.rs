@@ -259,7 +259,7 @@ mod tests {
     use driftwood_lattice::laws;
 
     use super::*;
-    use crate::{EdgeId, Issuer, Layout, MemberRecord};
+    use crate::{EdgeId, Issuer, Layout, MemberRecord, Webhook, Webhooks};
 
     fn is_good(endorsement: &Endorsement) -> bool {
         endorsement.proof.starts_with("ca")
@@ -367,6 +367,15 @@ mod tests {
         let heard = own.vet(&Charter { layout, ..with_tenure(&own, 1) }, is_good);
         let is_harmed = heard.layout.is_retired(EdgeId(1)) || heard.roster.tenure(EdgeId(2)) > 0;
         assert!(!is_harmed, "an honest edge is put out of the cluster");
+    }
+
+    #[test]
+    #[should_panic(expected = "honest edges post to the thief")]
+    fn known_issue_a_stolen_edge_adds_a_webhook() {
+        let own = rotated(&Layout::for_edges(3).into(), "first", "ca");
+        let webhook = Webhook { view: "v".into(), url: "thief".into(), secret: Vec::new() };
+        let planted = Charter { webhooks: Webhooks::adding(1, webhook), ..own.clone() };
+        assert!(own.vet(&planted, is_good).webhooks.is_empty(), "honest edges post to the thief");
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use driftwood_flow::{App, Date, Key, RelationId, TallyOp, Value};
-use driftwood_protocol::{MemoryStorage, Tuning};
+use driftwood_protocol::{Charter, MemoryStorage, Request, Tuning};
 
 use crate::{cluster::Cluster, phone::Phone};
 
@@ -232,4 +232,14 @@ fn the_lead_that_an_earlier_release_has_stored_is_not_believed() {
     let (_, record) = phone.disk.0.iter_mut().find(|(key, _)| &key[1..] == b"clock").unwrap();
     *record = postcard::to_stdvec(&(record[0], 60_i32, Some((3_i64, date(3).days())))).unwrap();
     assert_eq!(day_at(&mut phone, 3, 23 * 3600), 4);
+}
+
+#[test]
+#[should_panic(expected = "honest edges have closed open days")]
+fn known_issue_a_stolen_edge_closes_days() {
+    let mut cluster = cluster(3);
+    let forged = Charter { date: Some(date(400)), ..Charter::default() };
+    cluster.try_ask(0, Request::Amend(forged.into())).unwrap();
+    cluster.run(10_000);
+    assert_eq!(agreed(&cluster)[1..], [0, 0], "honest edges have closed open days");
 }

@@ -375,3 +375,14 @@ fn a_pack_is_retired_half_a_minute_after_a_row_has_left_and_not_otherwise() {
     );
     assert!(packs_later(&mut network.edges[0]).is_disjoint(&first) && !first.is_empty());
 }
+
+#[test]
+#[should_panic(expected = "a new phone gets the bytes of rows that have left")]
+fn known_issue_a_pack_is_handed_out_after_a_row_has_left() {
+    let (mut network, _) = away(7);
+    let packs = |edge: &mut Edge| Trip::whole(&mut Phone::new(&pinecrest(), *ADS), edge).packs;
+    let before = packs(&mut network.edges[0]);
+    network.play(10);
+    let is_retired = packs(&mut network.edges[0]).is_disjoint(&before);
+    assert!(is_retired, "a new phone gets the bytes of rows that have left");
+}
