@@ -6,6 +6,6 @@
 
 **Cause.** The edge holds the trimming in memory until its disk takes a commit.
 
-**Fix.** None yet. A reserve on the disk could let the trimming be saved.
+**Fix.** None yet. A reserve was tried: a file of a quarter of the spool's size, up to 64 MB, given up when the spool shrinks on a failing disk. The case still failed, so it was taken out. Why it failed was not traced.
 
 **Tests.** `drained-full-edge-takes-no-write`, which is expected to fail.
