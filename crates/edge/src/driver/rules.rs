@@ -10,7 +10,7 @@ use std::{
 };
 
 use driftwood_api::files::write_secret;
-use driftwood_protocol::{Charter, Edge, Millis, Versions};
+use driftwood_protocol::{Charter, Edge, Millis};
 
 /// After a failed write, the next try waits this long.
 const RETRY_MS: Millis = 5_000;
@@ -50,10 +50,6 @@ impl RulesFile {
                 && !rules.versions.admits(&kept.versions)
             {
                 rules.versions = kept.versions.clone();
-            }
-            // The SQL file of a cluster's only edge goes back with its disk, as its operator expects.
-            if charter.layout.edges().nth(1).is_none() {
-                rules.versions = Versions::default();
             }
             if self.rules.as_ref() != Some(&rules) {
                 (self.rules, self.is_unwritten) = (Some(rules), true);
