@@ -81,7 +81,14 @@ fn may_carry_on(
     {
         return Ok(false);
     }
-    let has_run = change.charter.started.tenure(edge) >= noted.tenure;
+    // An edge that is catching up takes no offer, but says what it knows.
+    let others = change.charter.layout.edges().filter(|it| !answers.contains(it));
+    let known = change.ask(others, |client| {
+        let charter = client.charter()?;
+        Ok(change.vet(EdgeId(client.seat() as u16), &charter).started.tenure(edge))
+    })?;
+    let started = known.iter().map(|&(_, tenure)| tenure);
+    let has_run = started.fold(change.charter.started.tenure(edge), u64::max) >= noted.tenure;
     let status = change.ask([edge], Client::status)?.pop().map(|(_, status)| status);
     match status {
         Some(status) if has_run && status.caught_up && options.force => {
@@ -91,7 +98,7 @@ fn may_carry_on(
                  Nothing was changed now. To replace that machine too, run this again"
             );
         }
-        None if has_run || answers.is_empty() => {
+        None if has_run || answers.is_empty() && known.is_empty() => {
             change.say(
                 "The machine of an earlier run may have been lost too, so this makes new keys.",
             );
