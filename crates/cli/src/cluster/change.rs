@@ -6,7 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
-    sync::{Mutex, PoisonError},
+    sync::{Mutex, MutexGuard, PoisonError},
     thread,
     time::{Duration, Instant},
 };
@@ -62,7 +62,7 @@ pub struct Change {
     pub folder: ClusterFolder,
     /// The greatest that it has met, without the SQL files.
     pub charter: Charter,
-    profile: Profile,
+    profile: Mutex<Profile>,
     /// The CA that the folder trusted at first. A rotation must still hear of what that one endorsed.
     first_ca: String,
     threads: ThreadPool,
@@ -86,7 +86,7 @@ impl Change {
             charter: folder.file().charter(),
             folder,
             first_ca: profile.ca.clone(),
-            profile,
+            profile: profile.into(),
             threads: ThreadPoolBuilder::new().num_threads(THREADS).build()?,
             spinner: ProgressBar::new_spinner(),
             deadline: options.timeout.and_then(|timeout| Instant::now().checked_add(timeout)),
@@ -116,9 +116,9 @@ impl Change {
         let Some(spare) = self.folder.spare_administrator().filter(|_| is_refused) else {
             return Ok(false);
         };
-        self.profile = spare;
+        *self.profile() = spare;
         let has_heard = self.hear_some()?;
-        self.profile = self.folder.administrator()?;
+        *self.profile() = self.folder.administrator()?;
         if self.folder.needs_spare_token_key() {
             self.say(
                 "An edge remembers that authority/token.key was dropped after the backup, so its \
@@ -150,7 +150,7 @@ impl Change {
         );
         self.charter = Charter::join_all(answers.iter().map(|(_, it)| &it.charter));
         self.folder.go_back_to(&self.charter)?;
-        self.profile = self.folder.administrator()?;
+        *self.profile() = self.folder.administrator()?;
         Ok(())
     }
 
@@ -241,8 +241,9 @@ impl Change {
     /// learned, so a stolen edge's keys must not be among it. Nor are its SQL files, which only
     /// `apply` passes on: an empty edge has the one that it was started with, applied or not.
     pub fn vet(&self, edge: EdgeId, charter: &Charter) -> Charter {
+        let present_ca = self.profile().ca.clone();
         let is_good = |Endorsement { subject, proof }: &Endorsement| {
-            [&self.first_ca, &self.profile.ca]
+            [&self.first_ca, &present_ca]
                 .iter()
                 .any(|ca| is_endorsed(ca, subject.as_bytes(), proof))
         };
@@ -311,7 +312,7 @@ impl Change {
     pub fn learn(&mut self, charter: &Charter) -> Result<()> {
         if self.charter.merge(charter) {
             self.folder.record(&self.charter)?;
-            self.profile = self.folder.administrator()?;
+            *self.profile() = self.folder.administrator()?;
         }
         Ok(())
     }
@@ -322,7 +323,7 @@ impl Change {
         edges: impl IntoIterator<Item = EdgeId>,
         question: impl Fn(&mut Client) -> Result<T, Error> + Sync,
     ) -> Result<Vec<(EdgeId, T)>> {
-        let mut profile = self.profile.clone();
+        let mut profile = self.profile().clone();
         // A retired edge is in no profile, but may still be handing over.
         profile.edges = self.folder.file().edges.iter().map(|edge| edge.url()).collect();
         let ask = |edge: EdgeId| {
@@ -393,6 +394,12 @@ impl Change {
             "gave up waiting for {what}. Run the same command again to carry on"
         );
         thread::sleep(Duration::from_millis(rand::random_range(PAUSE_MS)));
+        // Another command may have rotated the folder's keys meanwhile, and a token expires.
+        if let Ok(profile) =
+            ClusterFolder::open(self.folder.path()).and_then(|it| it.administrator())
+        {
+            *self.profile() = profile;
+        }
         Ok(())
     }
 
@@ -471,6 +478,10 @@ impl Change {
             text += &format!(" The others will tell {} on its return.", listed("edge", &unheard));
         }
         self.conclude(text, json!({ "edges": takers.len(), "unheard": unheard }))
+    }
+
+    fn profile(&self) -> MutexGuard<'_, Profile> {
+        self.profile.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn note_path(&self, name: &str) -> PathBuf {
