@@ -19,7 +19,7 @@ use super::{
         begin_anew, for_data_folders, known_keys, next_restoration, restored_charter, seating,
     },
     manifest::Manifest,
-    scratch::Scratch,
+    scratch::{Scratch, check_is_free},
 };
 use crate::{answer::Answer, operator::status::survey, text::counted};
 
@@ -120,11 +120,10 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
             earlier = Some(plan);
             continue;
         }
-        let is_free = fs::read_dir(target).map_or(true, |mut files| files.next().is_none());
-        ensure!(is_free, "{} is not empty; move it away first", target.display());
+        check_is_free(target)?;
         unfinished.push((EdgeId(seat), target));
     }
-    let scratch = Scratch::beside(&targets[0], backup)?;
+    let scratch = Scratch::at(&targets[0], backup)?;
     let (mut salvage, (mut tables, _folder)) = (Salvage::default(), scratch.empty()?);
     // A snapshot may be of a stolen edge, so its keys count only as far as they are endorsed.
     let (known, ca) = (known_keys(&folder, backup)?, folder.profile(String::new())?.ca);
@@ -166,7 +165,10 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         counted?;
     }
     for (seat, target) in unfinished.into_iter().progress() {
-        restore(&scratch, &manifest, seat, &salvage, &mut tables, &plan, target)?;
+        // Each may be a volume of its own.
+        let own = (*target != targets[0]).then(|| Scratch::at(target, backup)).transpose()?;
+        let scratch = own.as_ref().unwrap_or(&scratch);
+        restore(scratch, &manifest, seat, &salvage, &mut tables, &plan, target)?;
     }
     if *all {
         folder.record(&plan.since)?;
@@ -196,7 +198,7 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         .print(site.json)
 }
 
-/// The folder appears whole, or not at all. A ledger that is newer than the backup starts empty.
+/// The store appears whole, or not at all. A ledger that is newer than the backup starts empty.
 fn restore(
     scratch: &Scratch,
     manifest: &Manifest,
@@ -225,7 +227,6 @@ fn restore(
     store.commit()?;
     drop(store);
     plan.save(draft.path())?;
-    fs::rename(draft.path(), target)
-        .with_context(|| format!("cannot make {}", target.display()))?;
-    Ok(File::open(&scratch.parent)?.sync_all()?)
+    let published = scratch.publish(draft.path(), Plan::FILE_NAME);
+    published.with_context(|| format!("cannot make {}", target.display()))
 }

@@ -1,35 +1,43 @@
 //! Opening copies of a backup's snapshots, since to open a store changes it.
 
 use std::{
-    fs,
+    fs::{self, File},
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
-use driftwood_store::{Options as StoreOptions, Store};
+use anyhow::{Context, Result, ensure};
+use driftwood_store::{Options as StoreOptions, SNAPSHOT_FILE, Store};
 use tempfile::TempDir;
 
 use super::manifest::Snapshot;
 
-/// A folder for such copies. A restore has it beside the data folders, so that a copy can be renamed.
+/// The name of the copies' folder in a target.
+const COPIES: &str = "driftwood.restoring";
+
+/// A folder for such copies, on the volume of a data folder, so that a copy can be renamed.
 pub struct Scratch<'a> {
     backup: &'a Path,
-    pub parent: PathBuf,
+    target: PathBuf,
+    /// What holds the copies: the target if that exists, since it may be a volume's root, or else its parent.
+    home: PathBuf,
     /// Named after the target, so that the next run finds what a killed one has left.
     copies: TempDir,
     witnesses: TempDir,
 }
 
 impl<'a> Scratch<'a> {
-    pub fn beside(target: &Path, backup: &'a Path) -> Result<Self> {
+    pub fn at(target: &Path, backup: &'a Path) -> Result<Self> {
         let target = std::path::absolute(target)?;
         let parent = target.parent().context("the data folder cannot be the root")?.to_owned();
         fs::create_dir_all(&parent)?;
-        let name = target.with_added_extension("restoring");
-        _ = fs::remove_dir_all(&name);
+        let (inside, beside) = (target.join(COPIES), target.with_added_extension("restoring"));
+        _ = fs::remove_dir_all(&inside);
+        _ = fs::remove_dir_all(&beside);
+        let (home, name) =
+            if target.is_dir() { (target.clone(), inside) } else { (parent, beside) };
         let name = name.file_name().context("the data folder has no name")?;
-        let copies = tempfile::Builder::new().prefix(name).rand_bytes(0).tempdir_in(&parent)?;
-        Ok(Self { backup, parent, copies, witnesses: tempfile::tempdir()? })
+        let copies = tempfile::Builder::new().prefix(name).rand_bytes(0).tempdir_in(&home)?;
+        Ok(Self { backup, target, home, copies, witnesses: tempfile::tempdir()? })
     }
 
     pub fn open(&self, snapshot: &Snapshot) -> Result<(Store, TempDir)> {
@@ -42,8 +50,37 @@ impl<'a> Scratch<'a> {
         self.store_in(tempfile::tempdir_in(&self.copies)?)
     }
 
+    /// Makes `draft`, a closed copy, the target. Its file `mark` is there only once all the rest is.
+    pub fn publish(&self, draft: &Path, mark: &str) -> Result<()> {
+        let sync = || File::open(&self.home)?.sync_all();
+        if self.home != self.target {
+            fs::rename(draft, &self.target)?;
+            return Ok(sync()?);
+        }
+        check_is_free(&self.target)?;
+        let names = fs::read_dir(draft)?.map(|file| Ok(file?.file_name()));
+        let mut names = names.collect::<Result<Vec<_>>>()?;
+        // No edge may find the database without its logs.
+        names.sort_by_key(|name| (name == mark, name == SNAPSHOT_FILE));
+        for name in names {
+            fs::rename(draft.join(&name), self.target.join(&name))?;
+            sync()?;
+        }
+        Ok(())
+    }
+
     fn store_in(&self, folder: TempDir) -> Result<(Store, TempDir)> {
         let options = StoreOptions { witness_folder: self.witnesses.path().into() };
         Ok((Store::open(folder.path(), options)?, folder))
     }
+}
+
+/// Fails if `target` holds more than a new volume does, or than a killed run has left.
+pub fn check_is_free(target: &Path) -> Result<()> {
+    let is_no_data =
+        |file: fs::DirEntry| [COPIES, "lost+found"].iter().any(|&it| file.file_name() == it);
+    let is_free =
+        fs::read_dir(target).map_or(true, |mut files| files.all(|it| it.is_ok_and(is_no_data)));
+    ensure!(is_free, "{} is not empty; move it away first", target.display());
+    Ok(())
 }

@@ -54,7 +54,7 @@ pub fn may_have_mixed_writes(before: &ClusterStatus, after: &ClusterStatus) -> b
 
 /// Whether the snapshots have the adds of each write whose edits they have. It copies one at a time.
 pub fn has_whole_writes(backup: &Path, snapshots: &[Snapshot]) -> Result<bool> {
-    let scratch = Scratch::beside(&backup.join("trial"), backup)?;
+    let scratch = Scratch::at(&backup.join("trial"), backup)?;
     let mut edits = SnapshotEdits::default();
     for snapshot in snapshots {
         let (mut store, _copy) = scratch.open(snapshot)?;
