@@ -24,6 +24,8 @@ pub struct Coordinator {
     entropy: u64,
     /// Nobody answered, so the charter may be too old to say whom to ask.
     is_lost: bool,
+    /// A move would have waited for a silent edge, so every edge is asked before one is proposed.
+    is_canvassing: bool,
 }
 
 /// What an administrator wants.
@@ -127,7 +129,7 @@ pub enum CoordinatorError {
 impl Coordinator {
     /// Starts from any charter of the cluster, however old.
     pub fn new(goal: Goal, charter: Charter, entropy: u64) -> Self {
-        Self { goal, charter, vote: None, entropy, is_lost: false }
+        Self { goal, charter, vote: None, entropy, is_lost: false, is_canvassing: false }
     }
 
     /// All that it has learned or decided.
@@ -148,7 +150,7 @@ impl Coordinator {
     pub fn audience(&self) -> BTreeSet<EdgeId> {
         let layout = &self.charter.layout;
         let mut audience = BTreeSet::from_iter(Election::electors(layout).iter().copied());
-        if self.is_lost {
+        if self.is_lost || self.is_canvassing {
             audience.extend(layout.edges());
         }
         if self.vote.is_none() {
@@ -165,6 +167,11 @@ impl Coordinator {
             }
             if let Goal::Retire { edge, .. } = self.goal {
                 audience.extend(layout.spares_for(edge));
+                if layout.stage(edge) < Some(Stage::Retiring)
+                    && let Ok(next) = layout.retiring(edge)
+                {
+                    audience.extend(next.unsettled().into_iter().map(|(_, keeper)| keeper));
+                }
             }
         }
         audience
@@ -204,11 +211,20 @@ impl Coordinator {
             Goal::Retire { edge, may_be_gone } => self.retire(edge, may_be_gone, &heard)?,
             Goal::Succeed(ledger) => self.succeed(ledger, &heard)?,
         };
+        self.is_canvassing = matches!(step, Step::Canvass);
         Ok(match step {
             Step::Wait(progress) => progress,
+            Step::Canvass => Progress::Moving,
             Step::Propose(motion) => {
                 self.entropy = mix(self.entropy, 1);
-                self.vote = Some(Vote::open(&mut self.charter, motion, self.entropy));
+                let gone = match self.goal {
+                    Goal::Retire { edge, may_be_gone: true } if !heard.contains_key(&edge) => {
+                        Some(edge)
+                    }
+                    _ => None,
+                };
+                let vote = Vote::open(&mut self.charter, motion, self.entropy);
+                self.vote = Some(vote.giving_up(gone));
                 Progress::Moving
             }
         })
@@ -287,7 +303,11 @@ impl Coordinator {
         if !silent.is_empty() && layout.serving_beside(edge) < keepers_min {
             return Ok(Step::Wait(Progress::Spares(silent)));
         }
-        if is_gone { layout.without(edge) } else { layout.retiring(edge) }.map(Step::from)
+        let next = if is_gone { layout.without(edge) } else { layout.retiring(edge) }?;
+        if !self.is_canvassing && next.unsettled().iter().any(|(_, it)| !heard.contains_key(it)) {
+            return Ok(Step::Canvass);
+        }
+        Ok(next.moved_among(&Vec::from_iter(heard.keys().copied()), edge, &layout).into())
     }
 
     fn succeed(&self, sealed: LedgerId, heard: &Heard) -> Result<Step, CoordinatorError> {
@@ -329,6 +349,7 @@ type Heard<'a> = BTreeMap<EdgeId, &'a Testimony>;
 
 enum Step {
     Wait(Progress),
+    Canvass,
     Propose(Motion),
 }
 
@@ -361,9 +382,30 @@ mod tests {
     }
 
     #[test]
-    fn a_retirement_takes_a_joining_edge_or_waits_for_it_rather_than_shrink_a_ledger() {
-        let layout = Layout::for_edges(3).enlisting(vec![String::new()]).unwrap();
-        let testimonies = Vec::from_iter(layout.edges().map(|edge| Testimony {
+    fn a_retirement_waits_for_no_silent_edge_but_a_mate() {
+        for count in 5..12 {
+            let layout = Layout::for_edges(count);
+            for (edge, silent) in layout.edges().flat_map(|a| layout.edges().map(move |b| (a, b))) {
+                if layout.ledgers_of(edge).any(|it| layout.keepers(it).contains(&silent)) {
+                    continue;
+                }
+                let goal = Goal::Retire { edge, may_be_gone: false };
+                let mut coordinator = Coordinator::new(goal, layout.clone().into(), 0);
+                while coordinator.charter().layout == layout {
+                    let answering = coordinator.audience().into_iter().filter(|&it| it != silent);
+                    let testimonies = Vec::from_iter(answering.map(|it| whole(&layout, it)));
+                    assert_eq!(coordinator.hear(&testimonies), Ok(Progress::Moving));
+                }
+                let next = &coordinator.charter().layout;
+                assert!(next.unsettled().iter().all(|&(_, it)| it != silent), "{next:?}");
+                assert!(next.ledgers().all(|it| next.staying(it).count() == 3), "{next:?}");
+                assert_eq!(next.settled().ledgers_of(edge).count(), 0);
+            }
+        }
+    }
+
+    fn whole(layout: &Layout, edge: EdgeId) -> Testimony {
+        Testimony {
             edge,
             disk_incarnation: 0,
             charter: layout.clone().into(),
@@ -371,7 +413,13 @@ mod tests {
             may_vote: true,
             ledgers: layout.ledgers_of(edge).map(|it| (it, LedgerCopy::Whole)).collect(),
             has_handed_over: false,
-        }));
+        }
+    }
+
+    #[test]
+    fn a_retirement_takes_a_joining_edge_or_waits_for_it_rather_than_shrink_a_ledger() {
+        let layout = Layout::for_edges(3).enlisting(vec![String::new()]).unwrap();
+        let testimonies = Vec::from_iter(layout.edges().map(|edge| whole(&layout, edge)));
         let goal = Goal::Retire { edge: EdgeId(0), may_be_gone: false };
         let mut coordinator = Coordinator::new(goal, layout.into(), 0);
         assert!(coordinator.audience().contains(&EdgeId(3)));

@@ -7,6 +7,9 @@
 //! motion of the highest ballot. So an edge votes just by merging a charter and showing the result.
 //! The electors are three keepers of ledger 0, at any size of cluster. One whose disk is in doubt
 //! has no vote until both others have answered it, which brings back what it had promised.
+//!
+//! Of two electors, the first votes alone if an operator gives up the second. Every quorum still has
+//! the first, so any two meet. The second never does: each side of a split would give up the other.
 
 use std::collections::BTreeSet;
 
@@ -45,6 +48,8 @@ pub(crate) struct Vote {
     ballot: Ballot,
     motion: Motion,
     is_moved: bool,
+    /// An edge whose disk the proposer has declared lost.
+    given_up: Option<EdgeId>,
     /// The electors that agreed in the last round, each with its disk incarnation.
     agreed: BTreeSet<(EdgeId, u64)>,
 }
@@ -94,7 +99,12 @@ impl Vote {
         let round = charter.election.promised.map_or(0, |ballot| ballot.round.saturating_add(1));
         let ballot = Ballot { version: charter.layout.version(), round, proposer };
         charter.election.promised = Some(ballot);
-        Self { ballot, motion, is_moved: false, agreed: BTreeSet::new() }
+        Self { ballot, motion, is_moved: false, given_up: None, agreed: BTreeSet::new() }
+    }
+
+    /// The same, by an operator who may have said that an edge is gone.
+    pub fn giving_up(self, given_up: Option<EdgeId>) -> Self {
+        Self { given_up, ..self }
     }
 
     /// Takes one round's answers, all of which `charter` has merged without a change of era.
@@ -110,7 +120,10 @@ impl Vote {
         if charter.election.promised != Some(self.ballot) {
             return Count::Outbid;
         }
-        let electors = Election::electors(&charter.layout);
+        let electors = match Election::electors(&charter.layout) {
+            [first, second] if self.given_up == Some(*second) => std::slice::from_ref(first),
+            all => all,
+        };
         let agreed = voters.filter(|(edge, _)| electors.contains(edge)).collect();
         let before = std::mem::replace(&mut self.agreed, agreed);
         let is_majority = |count: usize| 2 * count > electors.len();
@@ -137,7 +150,7 @@ mod tests {
     use driftwood_lattice::Lattice;
 
     use super::*;
-    use crate::{Coordinator, Goal, MemberRecord, Newcomer, Testimony};
+    use crate::{Coordinator, Goal, LedgerCopy, MemberRecord, Newcomer, Testimony};
 
     fn coordinator(name: &str, entropy: u64) -> Coordinator {
         let member = MemberRecord { client: name.into(), ..MemberRecord::default() };
@@ -146,10 +159,10 @@ mod tests {
     }
 
     /// One round with the electors in `seats`, each of which is only a charter.
-    fn round(
+    fn round<const N: usize>(
         coordinator: &mut Coordinator,
         electors: &mut [Charter],
-        seats: [u16; 2],
+        seats: [u16; N],
         disk_incarnation: u64,
     ) {
         let testimonies = seats.map(|seat| {
@@ -161,7 +174,7 @@ mod tests {
                 charter: charter.clone(),
                 is_caught_up: true,
                 may_vote: true,
-                ledgers: Default::default(),
+                ledgers: [(ELECTORAL_LEDGER, LedgerCopy::Whole)].into(),
                 has_handed_over: false,
             }
         });
@@ -179,6 +192,18 @@ mod tests {
             coordinator.charter().clone()
         });
         assert_eq!(chosen[0], chosen[1]);
+    }
+
+    #[test]
+    fn of_a_split_pair_whose_edges_are_each_given_up_only_one_side_chooses() {
+        let mut electors = vec![Charter::from(Layout::for_edges(2)); 2];
+        let has_chosen = [0, 1].map(|seat| {
+            let goal = Goal::Retire { edge: EdgeId(1 - seat), may_be_gone: true };
+            let mut coordinator = Coordinator::new(goal, Layout::for_edges(2).into(), seat.into());
+            (0..20).for_each(|_| round(&mut coordinator, &mut electors, [seat], 0));
+            coordinator.charter().layout.version() > 0
+        });
+        assert_eq!(has_chosen, [true, false]);
     }
 
     #[test]

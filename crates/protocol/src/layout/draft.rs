@@ -45,6 +45,33 @@ impl Layout {
         self
     }
 
+    /// With the moves since `before`, which retire `retiree`, kept to `answering` edges where they can be.
+    ///
+    /// A move waits for every keeper. A silent edge still gets a seat that no other could take.
+    pub(crate) fn moved_among(self, answering: &[EdgeId], retiree: EdgeId, before: &Self) -> Self {
+        let is_serving = |edge: &EdgeId| self.stage(*edge) == Some(Stage::Serving);
+        let candidates = Vec::from_iter(answering.iter().copied().filter(is_serving));
+        let is_silent = |edge: &EdgeId| !answering.contains(edge);
+        let mut draft = self.draft();
+        for ledger in before.ledgers() {
+            let (old, new) = (before.keepers(ledger), self.keepers(ledger));
+            let added = new.iter().copied().filter(|edge| !old.contains(edge));
+            let stayed = Vec::from_iter(before.staying(ledger));
+            if stayed.contains(&retiree) || stayed.len() < self.staying(ledger).count() {
+                for edge in added.filter(is_silent) {
+                    if draft.relieve(ledger, edge, &candidates) {
+                        draft.remove(ledger, edge);
+                    }
+                }
+            } else if new.iter().any(is_silent) {
+                // This move was only for balance.
+                draft.move_to(ledger, &stayed);
+                added.for_each(|edge| draft.remove(ledger, edge));
+            }
+        }
+        draft.0
+    }
+
     /// Whether `edge` has been given `ledger` in a move that has not been settled.
     pub(crate) fn is_arriving(&self, ledger: LedgerId, edge: EdgeId) -> bool {
         self.arriving.contains(&(ledger, edge))
