@@ -73,7 +73,8 @@ impl Maintained {
         claims: &Claims,
         tallies: &mut Tallies,
     ) -> Self {
-        let views = vec![(view, Factors::shown_as(app, view, shown), shown.unique_key_len())];
+        let key_len = app[view].unique_key_len_in(shown);
+        let views = vec![(view, Factors::shown_as(app, view, shown), key_len)];
         Self::compile(app, views, Some(Cut::of(app, view)), Some(claims), Purpose::Serving, tallies)
     }
 
@@ -247,5 +248,12 @@ impl Relation {
     pub(crate) fn unique_key_len(&self) -> Option<usize> {
         let keeps_all = self.definition == Definition::Table(Concurrent::KeepAll);
         (self.key_len < self.columns.len() && !keeps_all).then_some(self.key_len)
+    }
+
+    /// The same for its rows in the columns of `shown`, whose own key need not hold of them.
+    fn unique_key_len_in(&self, shown: &Self) -> Option<usize> {
+        let mut key = self.columns[..self.unique_key_len()?].iter();
+        let len = key.try_fold(0, |len, column| Some(len.max(shown.column(&column.name)? + 1)));
+        len.filter(|&len| len < shown.columns.len())
     }
 }
