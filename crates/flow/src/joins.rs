@@ -175,7 +175,7 @@ impl JoinCheck {
             // A sliced view is read through a publication too.
             let is_published = app.is_sliced(view);
             trials.push(Trial { view, is_published, is_new: !app.reads_alike(old, view) });
-            let is_new = !(old.has_edition(app.edition(view)) && old.is_for_devices(view));
+            let is_new = !(app.keeps_state_of(old, view) && old.is_for_devices(view));
             trials.extend(app.is_for_devices(view).then_some(Trial {
                 view,
                 is_published: true,

@@ -6,6 +6,11 @@ use crate::{
 };
 
 impl Replica {
+    /// Stops publishing `relation`, whether whole or in slices.
+    pub fn unpublish(&mut self, relation: RelationId) {
+        self.derived.publications.remove(&relation);
+    }
+
     /// If `relation` is [sliced](crate::App::is_sliced), makes the slice of `claims` ready to be
     /// [read](Self::read_for) until the next step. Call it only after a step.
     ///

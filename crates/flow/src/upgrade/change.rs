@@ -85,7 +85,7 @@ fn of_relation(old: &App, new: &App, id: RelationId) -> Vec<Change> {
         None => vec![Change::AddVariable(name)],
         Some(_) if new.reads_alike(old, id) => Vec::new(),
         Some(_) if now.is_view() => {
-            let is_sent_anew = old.edition(id) != new.edition(id);
+            let is_sent_anew = !new.keeps_state_of(old, id);
             let is_final = super::check_view(now, &old[id]).is_err();
             let is_held = old.is_for_devices(id) && !new.only_adds_columns(old, id);
             let unheld = now.column_lacking_in(&old[id]).filter(|_| is_held);

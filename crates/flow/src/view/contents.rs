@@ -54,6 +54,26 @@ impl App {
         )
     }
 
+    /// Whether a holder of `relation` under `other` can go on from its state. An edition does not name
+    /// the claims that choose among the keys of a tally which is sent whole anyway.
+    pub(crate) fn keeps_state_of(&self, other: &Self, relation: RelationId) -> bool {
+        other.get(relation).is_some()
+            && self.has_edition(other.edition(relation))
+            && self.claims_read(relation) == other.claims_read(relation)
+    }
+
+    /// Whether holders of `relation` are sent just what they are under `other`. An edition does not say
+    /// whether a tally that is looked up indirectly is also sent whole.
+    pub fn sends_alike(&self, other: &Self, relation: RelationId) -> bool {
+        let whole = |app| {
+            let cut = Cut::of(app, relation);
+            Vec::from_iter(cut.whole_tallies.keys().map(|&tally| (tally, cut.conditions_on(tally))))
+        };
+        self.keeps_state_of(other, relation)
+            && self.publishes_alike(other, relation)
+            && whole(self) == whole(other)
+    }
+
     /// The variables, by name, of which every holder of a sliced `view` receives the same rows.
     pub fn unsliced_inputs(&self, view: RelationId) -> Vec<&str> {
         let Cut { carriers, whole_tallies, .. } = Cut::of(self, view);

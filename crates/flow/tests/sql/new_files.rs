@@ -72,6 +72,35 @@ fn a_holder_is_sent_only_the_keys_of_a_tally_that_its_view_can_read() {
     }
 }
 
+#[test]
+fn a_view_that_is_sent_otherwise_in_the_same_edition_is_published_afresh() {
+    let (looked_up, high) = (TWO_LOOKUPS, "SELECT id FROM shown WHERE n > 9");
+    let own =
+        |claim| format!("{high} UNION SELECT id FROM shown WHERE id = auth.jwt()->>'{claim}'");
+    for (old, new) in [
+        (looked_up, format!("{looked_up} UNION SELECT id, m, m FROM clicked")),
+        (high, own("ad")),
+        (&own("ad"), own("other")),
+    ] {
+        let apps = [app(old, ""), app(&new, "")];
+        let view = apps[0].find("v").unwrap();
+        assert_eq!(apps[0].edition(view), apps[1].edition(view), "{new}");
+        for (from, to) in [(0, 1), (1, 0), (1, 1)] {
+            assert_eq!(apps[to].sends_alike(&apps[from], view), from == to, "{new}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it needs WITH UNMATCHED ROWS")]
+fn known_issue_a_tally_that_was_only_looked_up_counts_as_given_away() {
+    let joined =
+        format!("SELECT t.id, k.m FROM ({TWO_LOOKUPS}) t LEFT JOIN clicked k ON k.id = t.n + t.m");
+    let (old, new) = (app(TWO_LOOKUPS, ""), app(&joined, ""));
+    assert!(old.has_edition(new.edition(new.find("v").unwrap())));
+    assert!(new.check_as_new(Some(&old)).is_err(), "it needs WITH UNMATCHED ROWS");
+}
+
 /// Folders hold these hashes. The numbers are from when such tallies were sent whole.
 #[test]
 fn a_view_that_is_sent_less_keeps_its_version_and_knows_its_earlier_edition() {

@@ -228,10 +228,12 @@ impl Publisher {
     pub fn upgrade(&mut self, app: Arc<App>, vocabulary: &App) {
         self.step();
         let old = self.replica.app().clone();
-        let is_outdated = |&id: &RelationId, _: &mut Feed| !app.publishes_alike(&old, id);
-        let dropped = self.feeds.extract_if(.., is_outdated);
+        let ids = old.relations().map(|(id, _)| id);
+        let changed = Vec::from_iter(ids.filter(|&id| !app.sends_alike(&old, id)));
+        changed.iter().for_each(|&id| self.replica.unpublish(id));
+        let dropped = self.feeds.extract_if(.., |id, _| changed.contains(id));
         self.dropped_tick = dropped.fold(self.dropped_tick, |tick, (_, feed)| tick.max(feed.tick));
-        self.drop_slice_feeds(|view| !app.publishes_alike(&old, view));
+        self.drop_slice_feeds(|view| changed.contains(&view));
         let outdated =
             self.packs.extract_if(.., |_, it| !app.has_edition(it.checkpoints.edition()));
         self.outdated.extend(outdated.map(|(_, packs)| packs.checkpoints));
@@ -248,8 +250,12 @@ impl Publisher {
     /// One piece, in chunks. The caller has checked that the edition exists and may be read.
     ///
     /// The first request for a relation publishes it, unless that is done. The piece is empty if
-    /// the relation has a [large join](Self::large_join).
+    /// the relation has a [large join](Self::large_join), or if the request is for a slice, as another
+    /// file may have in the same edition.
     pub fn answer(&mut self, request: &Request) -> Vec<Bytes> {
+        if request.slice.is_some() {
+            return Vec::new();
+        }
         self.answer_telling(request, None)
     }
 
@@ -275,7 +281,7 @@ impl Publisher {
         if self.edited {
             self.step();
         }
-        if !self.publish(request.relation) {
+        if request.slice.is_some() || !self.publish(request.relation) {
             return Vec::new();
         }
         let (feed, packs) = (&self.feeds[&request.relation], self.packs.get_mut(&request.relation));

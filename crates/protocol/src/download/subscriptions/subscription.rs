@@ -46,7 +46,7 @@ use crate::{
 
 pub(super) struct Subscription {
     /// Defines what the download state fetches. The holder does not have it yet while the archive has
-    /// a `left_at`, or while its bounds are rounded to other limits.
+    /// a `left_at`, or while it [awaits a download](Self::awaits_download).
     source: Arc<App>,
     /// Defines what the holder has.
     held: Arc<App>,
@@ -169,7 +169,7 @@ impl Subscription {
         if let Some(withdrawn) = &subscription.withdrawn {
             withdrawn.hide(holder, &subscription.held, relation);
         }
-        if is_replanned || subscription.awaits_bounds(followed) {
+        if is_replanned || subscription.awaits_download(followed) {
             subscription.follow(disk, holder, followed);
         }
         Ok(subscription)
@@ -212,16 +212,20 @@ impl Subscription {
             self.archive.left_at = left_at;
             self.start_over(disk);
         }
-        if !self.awaits_bounds(&self.source) {
+        if !self.awaits_download(&self.source) {
             self.read_by_source(disk, holder);
         }
     }
 
-    /// Whether `app` has the held edition, but limits that the held bounds were not rounded to.
-    fn awaits_bounds(&self, app: &App) -> bool {
+    /// Whether `app` has the held edition, and yet must not define the held state until an edge has sent
+    /// more: it needs other bounds, or its view may be another, which the device was never granted.
+    fn awaits_download(&self, app: &App) -> bool {
         let relation = self.archive.relation();
+        let is_revoked =
+            |role: &str| self.held.may_read(role, relation) && !app.may_read(role, relation);
         app.has_edition(self.held.edition(relation))
-            && !app.publishes_alike(&self.held, relation)
+            && (!app.sends_alike(&self.held, relation)
+                || self.held.roles().into_iter().any(is_revoked))
             && *self.download_state.cursor() != Cursor::default()
     }
 

@@ -212,6 +212,43 @@ fn a_new_file_slices_a_view_that_phones_hold_whole_and_another_undoes_that() {
 }
 
 #[test]
+fn a_slice_replaces_the_whole_state_of_its_own_edition() {
+    let app = |own: &str| {
+        let sql = format!(
+            "{} CREATE VIEW board AS SELECT id FROM campaigns
+            UNION SELECT campaign FROM impressions WHERE count > 99 {own};
+            GRANT SELECT ON board TO phone;",
+            WHOLE.source()
+        );
+        std::sync::Arc::new(driftwood_flow::App::from_sql(&sql).unwrap())
+    };
+    let own = "UNION SELECT campaign FROM impressions WHERE campaign = ANY(auth.jwt()->'games')";
+    let (whole, sliced) = (app(""), app(own));
+    let board = whole.find("board").unwrap();
+    assert_eq!(whole.edition(board), sliced.edition(board));
+    let listed = |player: &Player| {
+        let rows = player.device.holder().read(board).unwrap();
+        Vec::from_iter(rows.iter().filter_map(|row| row[0].as_int()))
+    };
+
+    let mut cluster =
+        Cluster::running(whole.clone(), 6, Tuning::default()).with_two_games(1..2, 0..0);
+    cluster.count_at(0, 7, 5);
+    let phone = super::Phone::built_with(whole.clone(), "p", "phone");
+    let mut player = Player { phone, replies: Vec::new() };
+    player.switch_to(&["7"]);
+    player.phone.device.subscribe(&mut player.phone.disk, board).unwrap();
+    assert!(player.sync(&mut cluster, 0).current);
+    assert_eq!(listed(&player), [1]);
+
+    cluster.edit_at(0, launch(2, &[]).into_iter().chain([delete(1)]));
+    cluster.apart.extend([5]);
+    cluster.put_in_force(&sliced);
+    assert!(player.sync(&mut cluster, 0).current);
+    assert_eq!(listed(&player), [2, 7]);
+}
+
+#[test]
 fn an_erased_slice_of_a_tally_is_erased_again_after_its_token_has_come_back_for_a_moment() {
     let sql = "CREATE TABLE impressions (campaign BIGINT PRIMARY KEY, count COUNTER);
         CREATE VIEW own AS SELECT campaign, count FROM impressions WHERE campaign = ANY(auth.jwt()->'games');

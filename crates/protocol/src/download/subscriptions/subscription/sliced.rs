@@ -41,7 +41,10 @@ impl Subscription {
             }
             self.start_over(disk);
         }
-        if held.is_some() && held != wanted && !self.is_replacing() {
+        // No slice removes the rows of a whole state, which may have the same edition.
+        let has_whole = !self.is_sliced() || self.archive.applied().next().is_some();
+        let has_other = held.is_some() && held != wanted || wanted.is_some() && has_whole;
+        if has_other && !self.is_replacing() {
             self.refetch(disk);
         }
     }
