@@ -117,6 +117,9 @@ impl Edits {
     }
 
     fn take_fetched(&mut self, from: EdgeId, fetched: Fetched, io: &mut Io) {
+        // Either edge's news of the earlier edits may have been lost, and neither may publish these without them.
+        self.confirm(&fetched.earlier, io.disk);
+        self.news.note_for(from, &fetched.earlier);
         for (edit, bytes) in fetched.edits {
             self.take(Some(from), Origin::Peer, &edit, &bytes, io.disk);
             // The peer calls an edit safe once this edge has what that rests on too. Most of it is

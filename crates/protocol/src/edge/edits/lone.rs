@@ -144,6 +144,12 @@ impl LoneEdits {
         Some(lone)
     }
 
+    /// Those that a peer has, and that wait behind one that none has.
+    pub fn copied(&self) -> impl Iterator<Item = &Lone> {
+        let count = self.edits.len() - self.uncopied.len();
+        self.edits.iter().filter(|it| it.is_copied).take(count)
+    }
+
     /// Whether an edit that a peer has has waited long behind one that none has.
     pub fn holds_back_copied(&self) -> bool {
         let mut old = self.edits.iter().take_while(|it| it.round + PATIENCE_ROUNDS <= self.round);

@@ -36,7 +36,7 @@ use driftwood_lattice::{DotSet, Lattice};
 use encoding::{Removed, decode_catalog, with_removals};
 use fetching::Source;
 use log::{EditLog, Origin};
-use lone::LoneEdits;
+use lone::{Lone, LoneEdits};
 pub(super) use mixed::{enclose, entwine};
 use news::News;
 use order::AfterCounts;
@@ -355,6 +355,7 @@ impl Edits {
 
     fn merge_safe(&mut self, origin: Origin, edit: &Catalog, bytes: &[u8], disk: &mut dyn Storage) {
         if !self.seen().covers(edit.seen()) {
+            self.publish_copied(disk);
             self.record(origin, edit, bytes, disk);
             if origin == Origin::Peer && !self.is_alone {
                 self.unsettled.note(edit, bytes, self.safe.catalog().seen());
@@ -381,10 +382,17 @@ impl Edits {
             self.checkpoint_if_due(disk);
         }
         while let Some(lone) = self.lone.pop_safe() {
-            if let Some(bytes) = EditLog::confirm(lone.position, disk) {
-                self.unsettled.note(&lone.edit, &bytes, self.safe.catalog().seen());
+            publish(&lone, &mut self.safe, &mut self.unsettled, disk);
+        }
+    }
+
+    /// Must precede a peer's edit into the safe replica, since that may rest on any lone edit that a
+    /// peer has. Their clients still hear "safe" in turn.
+    fn publish_copied(&mut self, disk: &mut dyn Storage) {
+        for lone in self.lone.copied() {
+            if !self.is_published(lone.edit.seen()) {
+                publish(lone, &mut self.safe, &mut self.unsettled, disk);
             }
-            self.safe.merge(&lone.edit);
         }
     }
 
@@ -448,6 +456,10 @@ impl Edits {
         self.unsettled.on_round(self.safe.catalog().seen(), amendments, neighbours, io);
         if self.lone.on_round(self.tuning.lone_bytes, &mut self.log, io.disk) {
             io.note("lone_edits_merged");
+            // One that devices are sent already must not be in the backlog alone at the next start.
+            if self.lone.backlog().seen().intersects(self.safe.catalog().seen()) {
+                self.log.checkpoint(self.safe.catalog(), &self.lone.positions(), io.disk);
+            }
         }
         let abandoned = self.deferred.on_round(roll_call, io.disk);
         abandoned.iter().for_each(|_| io.note("stamps_shown_without_lost_edits"));
@@ -480,4 +492,14 @@ impl Edits {
         }
         is_due
     }
+}
+
+/// Has devices sent a client's edit that a peer has, after a restart too.
+fn publish(lone: &Lone, safe: &mut Publisher, unsettled: &mut Unsettled, disk: &mut dyn Storage) {
+    let bytes = EditLog::confirm(lone.position, disk);
+    let published = safe.catalog().seen();
+    if let Some(bytes) = bytes.filter(|_| !published.covers(lone.edit.seen())) {
+        unsettled.note(&lone.edit, &bytes, published);
+    }
+    safe.merge(&lone.edit);
 }
