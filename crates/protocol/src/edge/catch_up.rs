@@ -269,6 +269,10 @@ impl CatchUp {
         if !identity.catching_up || self.credits().any(|it| it.hops == WHOLE) {
             return Credit { hops: WHOLE, is_founding: false };
         }
+        // The only keeper has no mate to bear out its disk: it is whole, or waits to be founded.
+        if neighbours.has_only_one_keeper() {
+            return Credit { hops: 0, is_founding: self.is_founding };
+        }
         let through = |member| self.answered(member).map_or(0, |it| it.credit.hops + 1);
         let hops = self.required(neighbours, ledgers).into_iter().map(through).min().unwrap_or(0);
         Credit { hops, is_founding: self.is_founding }
@@ -336,10 +340,11 @@ impl CatchUp {
         }
         let mut needed = if catching_up { self.unheard(neighbours, io) } else { Vec::new() };
         let Credit { hops, is_founding } = self.credit(identity, neighbours, &state.ledgers);
-        if hops < neighbours.hops && (hops > 0 || is_founding) {
+        let asks_all = is_founding || neighbours.has_only_one_keeper();
+        if hops < neighbours.hops && (hops > 0 || asks_all) {
             // Those that have answered are all in doubt. Some may have heard from more edges since.
             let is_short = |&edge: &EdgeId| {
-                self.answered(edge).is_some_and(|it| it.credit.hops < hops || is_founding)
+                self.answered(edge).is_some_and(|it| it.credit.hops < hops || asks_all)
             };
             let short = neighbours.members.iter().copied().filter(is_short);
             needed.extend(short.filter(|&edge| io.links.is_alive(edge, io.now)));

@@ -133,6 +133,11 @@ impl Neighbours {
         }
     }
 
+    /// Whether one other edge keeps every ledger alone.
+    pub fn has_only_one_keeper(&self) -> bool {
+        self.members.len() == 1 && !self.keeps_a_ledger
+    }
+
     /// Gives each subtree a live contact if it has one: the preferred, or else the present one.
     /// An edge that is catching up has old totals to report, so any other goes before it.
     pub fn choose(&mut self, links: &Links, now: Millis) {
