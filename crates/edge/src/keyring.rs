@@ -10,6 +10,7 @@ use std::sync::{
 
 use driftwood_protocol::{Charter, EdgeId, RelayKeys, Secrets};
 use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
 
 use crate::{
     cluster::{
@@ -77,6 +78,12 @@ impl Keyring {
     /// would find them too.
     pub fn install(&self, new: &Credentials) -> Result<(), ClusterError> {
         self.replace(new, |new| self.folder.store(self.seat.0, new))
+    }
+
+    /// TLS for a link that another edge dials.
+    pub fn link_acceptor(&self) -> TlsAcceptor {
+        let charter = self.charter.borrow().clone();
+        self.keys().tls.link_acceptor(charter.endorsements.iter().map(|it| &*it.proof))
     }
 
     /// Whether `proof` shows that the CA which this edge trusts asks for `subject`.

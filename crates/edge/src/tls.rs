@@ -9,6 +9,7 @@ use rustls::{
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
+    sign::{CertifiedKey, SingleCertAndKey},
     time_provider::TimeProvider,
     version::TLS13,
 };
@@ -29,14 +30,19 @@ pub(crate) const WEBHOOKS_ALPN: &[u8] = b"driftwood-webhooks";
 /// How much of a reply is encrypted for one write. Each slow reader holds this much.
 pub(crate) const WRITE_BYTES: usize = 32 << 10;
 
+/// Several times what a CA's introductions take. A stolen edge may have padded an endorsement, and a
+/// handshake fails beyond 64 KiB.
+const INTRODUCTIONS_BYTES_MAX: usize = 16 << 10;
+
 /// One edge's three uses of its certificate.
 #[derive(Clone)]
 pub(crate) struct Tls {
     pub certificate: Arc<CertificateDer<'static>>,
     pub clients: TlsAcceptor,
-    pub accept_links: TlsAcceptor,
+    accept_links: ServerConfig,
+    certified: CertifiedKey,
     pub dial_links: TlsConnector,
-    /// Shows no certificate, and so gets only the other edge's greeting.
+    /// Shows no certificate, and so gets only the other edge's greeting, and its word if this one is out.
     pub dial_unnamed: TlsConnector,
 }
 
@@ -77,6 +83,7 @@ impl Tls {
 
         let clients = for_clients(chain.clone(), key.clone_key())?;
         let certificate = Arc::new(chain[0].clone());
+        let certified = CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider)?;
 
         let edges = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         // A caller without a certificate is greeted, and then turned away.
@@ -101,10 +108,29 @@ impl Tls {
         Ok(Self {
             certificate,
             clients,
-            accept_links: acceptor(accept_links),
+            accept_links,
+            certified,
             dial_links: Arc::new(dial_links).into(),
             dial_unnamed: Arc::new(dial_unnamed).into(),
         })
+    }
+
+    /// Also shows the introductions in the `proofs` of endorsements, which outlast a rotation. So a
+    /// machine that trusts a former CA can still be told that it is out.
+    pub fn link_acceptor<'a>(&self, proofs: impl Iterator<Item = &'a str>) -> TlsAcceptor {
+        let (mut certified, mut bytes) = (self.certified.clone(), 0);
+        let proofs = proofs.take_while(|proof| {
+            bytes += proof.len();
+            bytes <= INTRODUCTIONS_BYTES_MAX
+        });
+        for introduction in proofs.flat_map(|proof| chain_in(proof).into_iter().skip(1)) {
+            if !certified.cert.contains(&introduction) {
+                certified.cert.push(introduction);
+            }
+        }
+        let mut config = self.accept_links.clone();
+        config.cert_resolver = Arc::new(SingleCertAndKey::from(certified));
+        acceptor(config)
     }
 }
 
@@ -124,8 +150,7 @@ pub(crate) fn for_clients(
 /// Whether `proof` shows that the CA whose certificate is `ca`, or one that it has introduced, asks
 /// for `subject`.
 pub fn is_endorsed(ca: &str, subject: &[u8], proof: &str) -> bool {
-    let pem = proof.replace('|', "\n");
-    let chain = Vec::from_iter(CertificateDer::pem_slice_iter(pem.as_bytes()).flatten());
+    let chain = chain_in(proof);
     let Some((first, introductions)) = chain.split_first() else { return false };
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(CertificateDer::from_pem_slice(ca.as_bytes()));
@@ -136,6 +161,11 @@ pub fn is_endorsed(ca: &str, subject: &[u8], proof: &str) -> bool {
         && verifier
             .build()
             .is_ok_and(|it| it.verify_client_cert(first, introductions, AnyTime::NOW).is_ok())
+}
+
+/// An endorsement's certificate, and then the introductions of the CA that signed it.
+fn chain_in(proof: &str) -> Vec<CertificateDer<'static>> {
+    CertificateDer::pem_slice_iter(proof.replace('|', "\n").as_bytes()).flatten().collect()
 }
 
 /// TLS exactly as the edge in `seat` offers it to clients, so that another server can match it.

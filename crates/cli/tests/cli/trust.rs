@@ -370,6 +370,28 @@ fn a_gone_edge_that_has_missed_every_rotation_hands_over_once_it_has_the_files_t
 }
 
 #[test]
+fn a_gone_edge_that_trusts_a_dropped_ca_turns_clients_away_and_stops_once_it_is_revoked() {
+    let desk = Desk::new(PINECREST);
+    let mut machines = machines(&desk);
+    let mut old_client = client(&desk.profile(), 2);
+    drop(machines.pop());
+    desk.run("cluster retire 2 --gone");
+    desk.run("rotate authority");
+    desk.run("rotate authority --finish");
+
+    let returned = desk.serve("m2", 2);
+    let departed = driftwood_protocol::Refusal::Departed.to_string();
+    let is_turned_away = (0..300).any(|_| {
+        thread::sleep(Duration::from_millis(200));
+        read(&mut old_client).is_err_and(|it| it.to_string().contains(&departed))
+    });
+    assert!(is_turned_away, "{:?}", read(&mut old_client));
+    assert!(old_client.write(impression(), Durability::Saved).is_err());
+    desk.run("revoke --edge 2");
+    assert!(!returned.ends().success());
+}
+
+#[test]
 fn a_folder_from_before_every_rotation_restores_the_cluster_only_with_new_keys() {
     let desk = Desk::new(PINECREST);
     let cluster = desk.up(3);

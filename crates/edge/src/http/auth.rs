@@ -114,7 +114,11 @@ pub(super) async fn admit(
     let claims = &pass.claims;
     let charges = Charges::default();
     charges.add(visitor.admit((!is_trusted(&service.app, &claims.role)).then_some(&claims.sub))?);
-    if !ROUTES_WITHOUT_SEAL.contains(&path) {
+    let needs_seal = !ROUTES_WITHOUT_SEAL.contains(&path);
+    if needs_seal || path == super::device::SYNC_ROUTE {
+        service.links.directory.check_not_dismissed()?;
+    }
+    if needs_seal {
         service.check_seal_key()?;
     }
     Ok(Admission { pass, charges })

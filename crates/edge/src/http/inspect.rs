@@ -40,6 +40,7 @@ pub(super) async fn ready(State(service): Shared) -> Result<Json<Health>, Failur
         None => committed.check_stale(false),
     });
     check.await?;
+    service.links.directory.check_not_dismissed()?;
     service.check_seal_key().map(|()| Json(Health { ok: true }))
 }
 
@@ -225,6 +226,11 @@ fn advise(status: &Status, layout: &Layout) -> Option<String> {
         ));
     }
     Some(match status.waits_for[..] {
+        [] if layout.is_alone(status.id) && layout.edges().count() > 1 => {
+            "Its disk is empty or old, or its witness is gone, and the other edges have yet to join. Start \
+             it on its data, restore a backup, or run `driftwood cluster found` on its machine to go on as it is."
+                .into()
+        }
         [] if layout.is_alone(status.id) => {
             "Its disk is empty or old, or its witness is gone, and its cluster.toml has no other edge. If the \
              cluster has grown, give it the present file, or let the others reach it. If not, \

@@ -14,7 +14,7 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{HEARTBEAT, Links, PATIENCE, REPLACED, directory::Peer, frame::Header, hello::require};
+use super::{HEARTBEAT, Links, PATIENCE, directory::Peer, frame::Header, hello::require};
 use crate::{
     budget::Share,
     connection_limit::ConnectionLimit,
@@ -72,8 +72,10 @@ async fn serve(
         outcome = send_heartbeats(writer, peer, links) => outcome,
         outcome = receive(reader, peer.seat, links, inbox) => outcome,
     };
-    if links.directory.is_replaced(peer) {
-        stream.write_u8(REPLACED).await?;
+    if links.directory.check(peer).is_err()
+        && let Some(word) = links.directory.last_word_for(peer)
+    {
+        stream.write_u8(word).await?;
         stream.flush().await?;
         // Closing with its messages unread would reset the connection before it has read this.
         sleep(HEARTBEAT).await;
@@ -82,16 +84,25 @@ async fn serve(
 }
 
 async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Socket>, Peer)> {
-    let acceptor = links.keyring.keys().tls.accept_links.clone();
+    let acceptor = links.keyring.link_acceptor();
     let mut stream = acceptor.accept(links.socket(network::stream(stream)?)).await?;
     let (seat, member, restore) = links.hello.exchange(&links.directory, &mut stream).await?;
-    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let is_proven =
-        certificate.is_some_and(|certificate| tls::vouches_for(certificate, seat, member.tenure));
-    require(is_proven, "its certificate is for another seat")?;
-    require(seat != links.hello.seat, "it has this edge's own seat")?;
     let generation = tls::generation(stream.get_ref().1);
     let peer = Peer { seat, tenure: member.tenure, generation, restore };
+    let Some(certificate) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first) else {
+        // Its certificate may be of an earlier CA. What it claims is answered, and changes nothing here.
+        let own = links.directory.own_restore();
+        if restore.is_some_and(|it| it.number == own.number)
+            && let Some(word) = links.directory.last_word_for(peer)
+        {
+            stream.write_u8(word).await?;
+            stream.flush().await?;
+        }
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "it shows no certificate"));
+    };
+    let is_proven = tls::vouches_for(certificate, seat, member.tenure);
+    require(is_proven, "its certificate is for another seat")?;
+    require(seat != links.hello.seat, "it has this edge's own seat")?;
     links.directory.check_restore(peer)?;
     if links.directory.check(peer).is_ok() {
         links.directory.note(seat, &member);

@@ -14,7 +14,7 @@ use tokio::{
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use super::{
-    HEARTBEAT, Links, PATIENCE, REPLACED,
+    HEARTBEAT, Links, PATIENCE,
     directory::{Directory, Peer},
     frame::{Header, Label},
 };
@@ -141,10 +141,21 @@ impl Dialler {
         let keys = self.links.keyring.keys();
         let outcome = self.connect_by(&keys.tls.dial_links, member).await;
         if outcome.as_ref().is_err_and(is_alert) {
-            // The cluster may have been restored, and have changed its CA since. Its greeting would say so.
-            _ = self.connect_by(&keys.tls.dial_unnamed, member).await;
+            _ = self.ask_why_refused(&keys.tls.dial_unnamed, member).await;
         }
         outcome
+    }
+
+    /// The cluster may have a new CA, and have been restored or have put this edge out before that.
+    async fn ask_why_refused(
+        &self,
+        unnamed: &TlsConnector,
+        member: &MemberRecord,
+    ) -> io::Result<()> {
+        let (mut stream, peer) = self.connect_by(unnamed, member).await?;
+        self.links.directory.check(peer)?;
+        self.links.directory.on_word(stream.read_u8().await?);
+        Ok(())
     }
 
     async fn connect_by(
@@ -208,9 +219,7 @@ async fn hear_heartbeats(
     peer: Peer,
 ) -> io::Result<()> {
     loop {
-        if reader.read_u8().await? == REPLACED {
-            links.directory.on_replaced();
-        }
+        links.directory.on_word(reader.read_u8().await?);
         links.directory.check(peer)?;
     }
 }

@@ -11,18 +11,20 @@ use std::{
     },
 };
 
-use driftwood_protocol::{Charter, EdgeId, MemberRecord, Roster};
+use driftwood_protocol::{Charter, EdgeId, MemberRecord, Refusal, Roster};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::hello::require;
+use super::{DISMISSED, REPLACED, hello::require};
 
 /// The charter's roster, and what other edges have said of themselves beyond it.
 pub(crate) struct Directory {
+    seat: EdgeId,
     pub(super) own: MemberRecord,
     charter: watch::Receiver<Arc<Charter>>,
     introduced: Mutex<Roster>,
     was_replaced: AtomicBool,
+    was_dismissed: AtomicBool,
     was_outlived: AtomicBool,
     has_restored_data: AtomicBool,
     stopping: CancellationToken,
@@ -55,10 +57,12 @@ impl Directory {
     ) -> Self {
         let own = charter.borrow().roster.get(seat).cloned().unwrap_or_default();
         Self {
+            seat,
             own,
             charter,
             introduced: Mutex::default(),
             was_replaced: false.into(),
+            was_dismissed: false.into(),
             was_outlived: false.into(),
             has_restored_data: false.into(),
             stopping,
@@ -74,7 +78,7 @@ impl Directory {
     }
 
     /// Whether the peer's seat has gone to another machine, or has been closed for good.
-    pub(super) fn is_replaced(&self, peer: Peer) -> bool {
+    fn is_replaced(&self, peer: Peer) -> bool {
         self.find(peer.seat).is_some_and(|latest| latest.tenure > peer.tenure)
             || self.charter.borrow().keys.expelled.contains(&peer.seat)
     }
@@ -123,10 +127,32 @@ impl Directory {
         }
     }
 
-    /// Stops the edge, because a peer knows of a later machine in its seat.
-    pub(super) fn on_replaced(&self) {
-        self.was_replaced.store(true, Relaxed);
-        self.stopping.cancel();
+    /// What a peer that may not link is told, if it must not serve either.
+    pub(super) fn last_word_for(&self, peer: Peer) -> Option<u8> {
+        match self.is_replaced(peer) {
+            true => Some(REPLACED),
+            false => self.is_retired(peer.seat).then_some(DISMISSED),
+        }
+    }
+
+    /// Heeds what an edge that this one has dialled says in place of a heartbeat.
+    pub(super) fn on_word(&self, word: u8) {
+        if word == REPLACED {
+            self.was_replaced.store(true, Relaxed);
+            self.stopping.cancel();
+        } else if word == DISMISSED && !self.was_dismissed.swap(true, Relaxed) {
+            tracing::error!(
+                "this edge has retired, and has missed a rotation. It turns clients away. To have \
+                 it hand over what it holds, run `driftwood cluster retire {}`",
+                self.seat.0
+            );
+        }
+    }
+
+    /// Fails if this edge has retired, and its core cannot hear of that for want of a link.
+    pub fn check_not_dismissed(&self) -> Result<(), Refusal> {
+        let is_dismissed = self.was_dismissed.load(Relaxed) && !self.is_retired(self.seat);
+        if is_dismissed { Err(Refusal::Departed) } else { Ok(()) }
     }
 
     pub fn was_replaced(&self) -> bool {

@@ -45,6 +45,8 @@ const PATIENCE: Duration = Duration::from_secs(9);
 
 /// In place of a heartbeat: "your seat is no longer yours".
 const REPLACED: u8 = 1;
+/// In place of a heartbeat: "you have retired, and need a new certificate to hand over".
+const DISMISSED: u8 = 2;
 
 /// What all of one edge's links share.
 pub(crate) struct Links {

@@ -181,7 +181,8 @@ impl Endorsements {
         Self::default().joined(&Self(self.iter().map(undo).collect()))
     }
 
-    fn iter(&self) -> impl Iterator<Item = &Endorsement> {
+    /// Each of them.
+    pub fn iter(&self) -> impl Iterator<Item = &Endorsement> {
         self.0.iter()
     }
 }
