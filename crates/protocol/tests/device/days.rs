@@ -84,6 +84,16 @@ fn only_a_majority_of_all_the_clocks_at_one_time_closes_a_day() {
 }
 
 #[test]
+fn the_vote_of_an_edge_that_has_fallen_silent_lapses() {
+    let mut cluster = cluster(3);
+    set_clocks(&mut cluster, [0], 400);
+    cluster.cut_off.insert(0);
+    set_clocks(&mut cluster, [0], 0);
+    set_clocks(&mut cluster, [1], 400);
+    assert_eq!(agreed(&cluster), [0; 3]);
+}
+
+#[test]
 fn both_sides_of_a_split_count_the_new_day_and_the_minority_closes_when_it_heals() {
     let (mut cluster, mut phone) = (cluster(3), phone());
     cluster.cut_off.insert(0);

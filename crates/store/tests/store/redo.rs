@@ -113,6 +113,17 @@ fn damage_to_any_block_of_a_saved_record_is_reported() {
 }
 
 #[test]
+fn damage_before_the_last_record_is_reported_though_the_witness_is_gone() {
+    for block in 0..4 {
+        let machine = Machine::new();
+        drop(with_three_records(&machine));
+        zero_block(&machine, block);
+        fs::remove_dir_all(machine.path("witnesses")).unwrap();
+        assert!(matches!(machine.try_open("edge"), Err(StoreError::DamagedLog)), "block {block}");
+    }
+}
+
+#[test]
 fn a_database_without_its_log_or_beside_another_is_an_old_disk() {
     let machine = Machine::new();
     let mut store = with_three_records(&machine);

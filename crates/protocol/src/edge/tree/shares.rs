@@ -7,7 +7,7 @@
 //!
 //! Invariant: a share is a total that has passed the barrier, like any other. So it can double nothing.
 //!
-//! Cost: up to 12 MB of memory, and a place in the [log](super::saving). To hold every share would be to
+//! Cost: up to 24 MB of memory, and a place in the [log](super::saving). To hold every share would be to
 //! hold a vector for each ledger, which the tree is there to avoid. So a long message has only those of the
 //! cells that have lately risen, since the reports of the others have arrived. And those have a quota.
 
@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftwood_flow::Combine;
 
 use super::{ClosedSlots, Entries, Evidence, Node, Slot, SlotSet, Tree};
-use crate::{LedgerId, Millis, Storage};
+use crate::{Millis, Storage};
 
 /// A message within both of these is short. A comparison of whole vectors has a share for each cell and ledger.
 const MESSAGE_CELLS_MAX: usize = 256;
@@ -40,8 +40,8 @@ pub(in crate::edge) struct Explanation {
 /// Totals of nodes that this edge does not hold.
 #[derive(Default)]
 pub(super) struct Shares {
-    newer: BTreeMap<(Slot, Node), u64>,
-    older: BTreeMap<(Slot, Node), u64>,
+    newer: Generation,
+    older: Generation,
     /// Where the root has risen in the present period, and in the one before.
     pub risen: SlotSet,
     risen_before: SlotSet,
@@ -52,28 +52,69 @@ pub(super) struct Shares {
 
 type ByNode = BTreeMap<Node, Vec<(Slot, u64)>>;
 
+/// Shares, to be found by cell or by node. In a split every question asks for a node's, so neither may take a pass over all.
+#[derive(Default)]
+struct Generation {
+    /// Each list is in the order of its nodes.
+    by_slot: BTreeMap<Slot, Vec<(Node, u64)>>,
+    /// Where each node has a share, or once had.
+    slots: BTreeMap<Node, Vec<Slot>>,
+    inserted: usize,
+}
+
+impl Generation {
+    fn remove(&mut self, slot: Slot, node: Node) -> Option<u64> {
+        let shares = self.by_slot.get_mut(&slot)?;
+        Some(shares.remove(place_of(node, shares).ok()?).1)
+    }
+
+    fn of(&self, node: Node) -> impl Iterator<Item = (Slot, u64)> {
+        self.slots.get(&node).into_iter().flatten().filter_map(move |&slot| {
+            let shares = self.by_slot.get(&slot)?;
+            Some((slot, shares[place_of(node, shares).ok()?].1))
+        })
+    }
+}
+
+fn place_of(node: Node, shares: &[(Node, u64)]) -> Result<usize, usize> {
+    shares.binary_search_by_key(&node, |it| it.0)
+}
+
 impl Shares {
     pub fn forget(&mut self, closed: &ClosedSlots) {
         for shares in [&mut self.newer, &mut self.older] {
-            shares.retain(|&(slot, _), _| !closed.contains(slot));
+            shares.by_slot.retain(|&slot, _| !closed.contains(slot));
         }
     }
 
     /// Says whether the share has risen.
     fn raise(&mut self, slot: Slot, node: Node, total: u64) -> bool {
-        if self.newer.len() == KEPT_MAX {
+        if self.newer.inserted == KEPT_MAX {
             self.older = std::mem::take(&mut self.newer);
         }
-        let before = self.older.remove(&(slot, node)).unwrap_or(0);
-        let share = self.newer.entry((slot, node)).or_insert(before);
+        let Generation { by_slot, slots, inserted } = &mut self.newer;
+        let shares = by_slot.entry(slot).or_insert_with(|| Vec::with_capacity(1));
+        let place = place_of(node, shares).unwrap_or_else(|place| {
+            shares.insert(place, (node, self.older.remove(slot, node).unwrap_or(0)));
+            slots.entry(node).or_default().push(slot);
+            *inserted += 1;
+            place
+        });
+        let share = &mut shares[place].1;
         std::mem::replace(share, total.max(*share)) < total
     }
 
     fn at(&self, slot: Slot) -> impl Iterator<Item = (Node, u64)> {
-        let from = (slot, Node::from(LedgerId(0)));
-        let ranges = [&self.newer, &self.older].map(|shares| shares.range(from..));
-        let shares = ranges.into_iter().flat_map(move |it| it.take_while(move |it| it.0.0 == slot));
-        shares.map(|(&(_, node), &total)| (node, total))
+        [&self.newer, &self.older]
+            .map(|it| it.by_slot.get(&slot))
+            .into_iter()
+            .flatten()
+            .flatten()
+            .copied()
+    }
+
+    fn of(&self, node: Node) -> Vec<(Slot, u64)> {
+        self.newer.of(node).chain(self.older.of(node)).collect()
     }
 }
 
@@ -231,19 +272,32 @@ impl Tree {
 
     /// All that it remembers.
     pub(super) fn all_shares(&mut self) -> Vec<(Node, Entries)> {
-        let mut by_node = ByNode::new();
-        for (&(slot, node), &total) in self.shares.older.iter().chain(&self.shares.newer) {
-            by_node.entry(node).or_default().push((slot, total));
-        }
+        let nodes = self.shares.older.slots.keys().chain(self.shares.newer.slots.keys());
+        let mut by_node = ByNode::from_iter(nodes.map(|&node| (node, self.shares.of(node))));
         // A node may have come to be held since, and the log would then be merged into it.
-        by_node.retain(|node, _| !self.places.contains_key(node));
+        by_node.retain(|node, shares| !shares.is_empty() && !self.places.contains_key(node));
         self.pack(by_node)
     }
 
     /// What it remembers of a node that it does not hold.
     pub(super) fn remembered(&mut self, node: Node) -> Entries {
-        let all = self.shares.newer.iter().chain(&self.shares.older);
-        let totals = all.filter(|(key, _)| key.1 == node).map(|(key, &total)| (key.0, total));
-        self.cells.entries_of(totals.collect())
+        self.cells.entries_of(self.shares.of(node))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::LedgerId;
+
+    #[test]
+    fn a_share_is_found_once_by_its_node_and_by_its_cell_in_either_generation() {
+        let [quiet, busy] = [0, 1].map(|it| Node::from(LedgerId(it)));
+        let mut shares = Shares::default();
+        assert!(shares.raise(1, quiet, 5) && shares.raise(2, quiet, 6));
+        (0..KEPT_MAX as Slot).for_each(|slot| _ = shares.raise(slot, busy, 1));
+        assert!(!shares.raise(1, quiet, 4));
+        assert_eq!(shares.of(quiet), [(1, 5), (2, 6)]);
+        assert_eq!(Vec::from_iter(shares.at(1)), [(quiet, 5), (busy, 1)]);
     }
 }
