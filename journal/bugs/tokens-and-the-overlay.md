@@ -24,6 +24,14 @@ We looked for a rule that needs no memory. But a heard bound of 101 over a tree 
 - **Cost:** a small record for each cell with a margin, at most once a round. An earlier release ignores it.
 - **Left, by reading:** an edge that hears the bound after the adds, as a wiped one does, sees no margin shrink.
 
+## `write-in-order-turns-a-stamp-into-a-total-that-hides-adds`
+
+An independent check of the edges found it. An edit that follows counts travels in an answer, and each answer brought its sender's whole overlay, though the token stood for none of it.
+An edge that asks only for edits now takes the bounds only if one of those edits follows some. An answer whose bounds it has left reaches no read token.
+
+- **Cost:** one more set of dots in an answer, and on disk.
+- **Left:** the token of a list stands for every bound, so a write in order after it still brings them all, as a read with it does.
+
 ## `token-of-a-safe-stamp-is-refused-on-its-own-side`
 
 A token listed a count that only its issuer's overlay had, and other edges waited for reports that never came. Such a token now names its issuer among its holders, and an edge that lacks a listed count asks those. That adds about 15 bytes.

@@ -86,6 +86,8 @@ struct Peer {
     /// Where its next page of carried batches begins. It has not answered until it has sent the last.
     next_carried: Option<BatchId>,
     wants_all_forebears: bool,
+    /// It is asked for nothing but its edits, and what those follow.
+    is_asked_for_edits: bool,
 }
 
 /// What is kept of a peer's last answer.
@@ -112,8 +114,17 @@ struct Question {
 impl CatchUp {
     /// Has `peer` asked, if it is not being asked already.
     pub fn request(&mut self, peer: EdgeId) {
+        self.peers.entry(peer).and_modify(|it| it.is_asked_for_edits = false);
         if self.peers.get(&peer).is_none_or(|peer| peer.open.is_none()) {
             self.requested.insert(peer);
+        }
+    }
+
+    /// The same, for edits that it does not give one by one.
+    pub fn request_edits(&mut self, edge: EdgeId) {
+        let peer = self.peers.entry(edge).or_default();
+        if peer.open.is_none() && self.requested.insert(edge) && peer.lapsed.is_none() {
+            peer.is_asked_for_edits = true;
         }
     }
 
@@ -354,6 +365,9 @@ impl CatchUp {
         // The first good answer may be the whole state, and leaves little for the others to send.
         let is_heavy = hops == 0 || awaited.peek().is_some();
         needed.extend(awaited);
+        for &edge in &needed {
+            self.peers.entry(edge).and_modify(|it| it.is_asked_for_edits = false);
+        }
         needed.extend(&self.requested);
         needed.sort_by_key(|edge| self.peers.get(edge).map_or(0, |peer| peer.rests_until));
         for edge in self.paging.map_or(needed, |peer| vec![peer]) {
@@ -475,13 +489,20 @@ impl CatchUp {
         }
         if needs_totals {
             state.edits.after_counts.note(&answer.after_counts, io.disk);
+            state.edits.after_bounds.note(&answer.after_bounds, io.disk);
             state.views.refresh();
         }
         if answer.credit.hops == WHOLE {
             state.amendments.confirm_restore(io.disk);
         }
         state.tree.hear(&answer.totals, io.disk);
-        state.own_adds.hear(&answer.bounds, &mut state.ledgers, &mut state.tree, io);
+        // A bound may hide this side's adds, so it goes only where it is needed.
+        let skips_bounds = peer.is_asked_for_edits
+            && answer.after_bounds.is_empty()
+            && !answer.bounds.totals.is_empty();
+        if !skips_bounds {
+            state.own_adds.hear(&answer.bounds, &mut state.ledgers, &mut state.tree, io);
+        }
         for (ledger, summary) in &answer.summaries {
             state.ledgers.keep_summary(*ledger, summary, &mut state.tree, io);
         }
@@ -510,7 +531,7 @@ impl CatchUp {
             return Ok(());
         }
         state.quorum.adopt_notes(&answer.lasting_notes, io.disk);
-        if answer.is_caught_up {
+        if answer.is_caught_up && !skips_bounds {
             state.quorum.vouch_for(from, io.disk);
         }
         let Answer { disk_incarnation, has_more_forebears, credit, vouches, .. } = answer;
@@ -518,7 +539,7 @@ impl CatchUp {
         let is_stuck =
             credit.hops < WHOLE && peer.answered.as_ref().is_some_and(|it| it.credit == credit);
         let absences = answer.absences.clone();
-        peer.answered = Some(Answered {
+        let answered = Answered {
             question: question.number,
             run: io.links.run_of(from),
             disk_incarnation,
@@ -527,7 +548,10 @@ impl CatchUp {
             credit,
             vouches,
             absences,
-        });
+        };
+        if !skips_bounds {
+            peer.answered = Some(answered);
+        }
         let must_ask_again = is_stuck || state.ledgers.awaited().any(|mate| mate == from);
         peer.rests_until = io.now + if must_ask_again { RETRY_MS } else { RETRY_MS / 20 };
         if needs_totals {
@@ -609,6 +633,7 @@ pub(super) fn answer(
     let credit = if is_retired { Credit { hops: 0, is_founding: false } } else { credit };
     let forebears = state.incarnation_history.forebears();
     let recent = forebears.abridged().filter(|_| !ask.wants_all_forebears);
+    let after_counts = state.edits.missing_after_counts(&ask.edits);
     let mut answer = Answer {
         nonce: ask.nonce,
         disk_incarnation: identity.disk_incarnation(),
@@ -616,7 +641,8 @@ pub(super) fn answer(
         forebears: recent.unwrap_or_else(|| forebears.clone()),
         charter: state.amendments.unless(ask.charter_digest),
         edits,
-        after_counts: state.edits.missing_after_counts(&ask.edits),
+        after_bounds: state.edits.after_bounds.among(&after_counts),
+        after_counts,
         totals: Vec::new(),
         bounds: Bounds::default(),
         roll_call: state.roll_call.stage(),

@@ -228,7 +228,7 @@ impl Edge {
             Message::StampsKept(names) => {
                 edits.deferred.note_taken_over(from, &names, recipients_needed, io.disk)
             }
-            Message::Unlogged => self.catch_up.request(from),
+            Message::Unlogged => self.catch_up.request_edits(from),
             Message::Offer(session, offers) => {
                 if ledgers.lacks_any(&offers) {
                     self.lag.note_missed_batch(now);

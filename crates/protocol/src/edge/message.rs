@@ -266,6 +266,8 @@ pub(super) struct Answer {
     pub edits: Missing,
     /// Those of them that [follow counts](super::edits::Order).
     pub after_counts: DotSet,
+    /// Those of them that must not show without the `bounds` either.
+    pub after_bounds: DotSet,
     pub totals: Vec<(Node, Entries)>,
     /// What the sender's reads see beyond those.
     pub bounds: Bounds,

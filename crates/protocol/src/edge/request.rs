@@ -134,6 +134,9 @@ pub struct Stamp {
     pub(crate) declarations: BTreeSet<u64>,
     #[serde(skip)]
     pub(crate) origin: Box<Origin>,
+    /// Its edit lists every key that it deletes, even one that had no row. Only a stamp that rests on edits says so.
+    #[serde(skip)]
+    pub(crate) lists_deleted_keys: bool,
     /// It belongs to one commit, and is not encoded.
     #[serde(skip)]
     pub(crate) order: Order,
@@ -171,7 +174,10 @@ impl Stamp {
         let (rests_on, priors) = (stored::encode(&self.rests_on), stored::encode(&self.priors));
         let declarations = stored::encode(&self.declarations);
         let origin = stored::encode(&self.origin);
-        [stored::encode(self), rests_on, priors, declarations, origin, padding].concat().into()
+        let lists = if self.lists_deleted_keys { stored::encode(&true) } else { Bytes::new() };
+        [stored::encode(self), rests_on, priors, declarations, origin, lists, padding]
+            .concat()
+            .into()
     }
 
     /// Reads what [`Self::encode`] wrote.
@@ -188,8 +194,10 @@ impl Stamp {
             if is_padding(rest) { (Priors::default(), rest) } else { stored::decode_front(rest)? };
         let (declarations, rest) =
             if is_padding(rest) { (BTreeSet::new(), rest) } else { stored::decode_front(rest)? };
-        let origin = if is_padding(rest) { Box::default() } else { stored::decode_padded(rest)? };
-        Ok(Self { rests_on, priors, declarations, origin, ..stamp })
+        let (origin, rest) =
+            if is_padding(rest) { (Box::default(), rest) } else { stored::decode_front(rest)? };
+        let lists_deleted_keys = !is_padding(rest) && stored::decode_padded::<u8>(rest)? == 1;
+        Ok(Self { rests_on, priors, declarations, origin, lists_deleted_keys, ..stamp })
     }
 }
 

@@ -100,6 +100,7 @@ impl Edge {
         if !turn.is_new_round {
             return;
         }
+        let is_retired = self.is_retired();
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let State { ledgers, tree, own_adds, views, edits, .. } = &mut self.state;
         tree.settle(io.disk);
@@ -110,6 +111,9 @@ impl Edge {
         edits.news.on_round();
         edits.safe.on_round();
         views.on_round();
+        if !is_retired && edits.show_permitted(tree, io) {
+            views.refresh();
+        }
         ledgers.merge_lone(|it| self.identity.writes_as(it), tree, io);
     }
 

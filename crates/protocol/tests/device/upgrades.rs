@@ -491,6 +491,18 @@ fn a_cut_off_edge_takes_a_stamp_for_a_variable_that_it_lacks() {
     }
 }
 
+#[test]
+#[should_panic(expected = "an add is refused for want of a network")]
+fn known_issue_a_cut_off_edge_refuses_a_stamp_whose_file_is_long() {
+    let sql = format!("{CLICKS}\n-- {}", "x".repeat(256 << 10));
+    let (mut cluster, app) = (Cluster::with_campaigns(), file("-- Pinecrest", "--", &sql));
+    cluster.cut_off.insert(2);
+    cluster.apply(0, app.clone());
+    let add = Write::Tally(app.find("clicks").unwrap(), 1.into(), TallyOp::Add(1));
+    let commit = prepared(&mut cluster, vec![add]);
+    cluster.try_ask(2, commit).expect("an add is refused for want of a network");
+}
+
 /// The two sets of `files_that_give_one_id_two_meanings_are_not_merged`.
 #[test]
 #[should_panic(expected = "the sides stay apart after the partition")]

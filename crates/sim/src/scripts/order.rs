@@ -6,6 +6,7 @@ use driftwood_protocol::ReadToken;
 use super::{
     slow::operator,
     tokens::{add, note},
+    uneven_splits::with_a_bound_at_a,
     *,
 };
 
@@ -69,6 +70,65 @@ fn an_edit_in_order_overtakes_no_add() -> Result<()> {
 #[test]
 fn an_edit_in_order_overtakes_no_edit_though_a_batch_encloses_it() -> Result<()> {
     watch_in_order(note(0), vec![note(1), add(1)])
+}
+
+#[test]
+fn an_edit_in_order_brings_bounds_only_if_its_token_stands_for_some() -> Result<()> {
+    let (mut world, neighbour) = (with_a_bound_at_a()?, EdgeId(3));
+    let stamp = world.prepare(A, vec![add(0)])?;
+    let tokens = [world.token_of_a_commit(A, stamp)?, world.token_of_a_read(A)?];
+    for (token, (id, count)) in tokens.iter().zip([(1, 1), (2, 101)]) {
+        let stamp = world.prepare(A, vec![note(id)])?;
+        world.token_of_a_commit(A, stamp.after(token))?;
+        world.run_for(3000)?;
+        assert!(world.shows(neighbour, &note(id)));
+        assert_eq!(world.read_level(neighbour, "impressions")?, count);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_enclosed_edit_shows_without_its_edge_where_its_token_is_reached() -> Result<()> {
+    for has_count_spread in [true, false] {
+        let (mut world, others) = (settled(6)?, [3, 4, 5].map(EdgeId));
+        let stamp = world.prepare(others[0], vec![add(0)])?;
+        if !has_count_spread {
+            world.cut_off(&others);
+        }
+        let token = world.token_of_a_commit(A, stamp)?;
+        world.run_for(5000)?;
+        let stamp = world.prepare(A, vec![note(1), add(1)])?;
+        // No question for the edit is heard.
+        world.network.cut(&Vec::from_iter((1..6).map(|it| (EdgeId(it), A))));
+        world.token_of_a_commit(A, stamp.after(&token))?;
+        world.isolate(A);
+        world.kill(B);
+        world.run_for(10_000)?;
+        for edge in [B, C] {
+            assert!(world.shows(edge, &add(1)));
+            assert_eq!([add(0), note(1)].map(|it| world.shows(edge, &it)), [has_count_spread; 2]);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "shows the add without the edit")]
+fn known_issue_a_write_after_a_list_shows_by_half_while_its_edge_is_away() {
+    let mut world = settled(3).unwrap();
+    world.save(A, vec![add(0)]).unwrap();
+    world.run_for(5000).unwrap();
+    let token = world.token_of_a_read(A).unwrap();
+    let stamp = world.prepare(A, vec![note(1), add(1)]).unwrap();
+    world.network.cut(&[(B, A), (C, A)]);
+    world.token_of_a_commit(A, stamp.after(&token)).unwrap();
+    world.isolate(A);
+    world.run_for(10_000).unwrap();
+    assert_eq!(
+        world.shows(B, &note(1)),
+        world.shows(B, &add(1)),
+        "B shows the add without the edit"
+    );
 }
 
 #[test]

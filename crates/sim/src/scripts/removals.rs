@@ -158,6 +158,21 @@ fn a_stamp_shows_without_the_edits_before_it_once_no_edge_has_them() -> Result<(
 }
 
 #[test]
+fn a_stamp_becomes_safe_without_lost_edits_if_no_older_row_is_back() -> Result<()> {
+    let (mut world, mut notes) = (apart(Tuning::default())?, Notes::default());
+    (0..20).try_for_each(|_| notes.write(&mut world, B, &[1], true))?;
+    let stamp = notes.prepare(&mut world, B, &[1], true)?;
+    commit(&mut world, D, stamp.clone())?;
+    world.wipe(B);
+    heal(&mut world);
+    world.run_for(30_000)?;
+    assert!(world.status(D).events.contains_key("stamps_shown_without_lost_edits"));
+    let told = world.request(D, Request::Commit(stamp, Durability::Safe))?;
+    assert!(matches!(told, Response::Written(Durability::Safe, _)));
+    Ok(())
+}
+
+#[test]
 fn an_edge_that_retires_hands_over_a_stamp_that_it_has_not_shown() -> Result<()> {
     let (mut world, notes, _) = defer_a_delete()?;
     world.impose(world.layout.retiring(D)?.settled(), &[A, C, D])?;

@@ -15,14 +15,14 @@ pub(super) fn note(id: i64) -> Write {
 }
 
 impl World {
-    fn prepare(&mut self, edge: EdgeId, writes: Vec<Write>) -> Result<Stamp> {
+    pub(super) fn prepare(&mut self, edge: EdgeId, writes: Vec<Write>) -> Result<Stamp> {
         match self.request(edge, Request::Prepare(operator(), writes))? {
             Response::Prepared(stamp) => Ok(stamp),
             other => bail!("{other:?}"),
         }
     }
 
-    fn token_of_a_commit(&mut self, edge: EdgeId, stamp: Stamp) -> Result<ReadToken> {
+    pub(super) fn token_of_a_commit(&mut self, edge: EdgeId, stamp: Stamp) -> Result<ReadToken> {
         match self.request(edge, Request::Commit(stamp, Durability::Saved))? {
             Response::Written(_, token) => Ok(ReadToken::decode(&token.encode())?),
             other => bail!("{other:?}"),
@@ -93,6 +93,24 @@ fn a_token_is_short_however_many_stamps_were_abandoned_and_still_stands_for_each
     world.network.mend(&routes);
     assert_eq!(world.refusal(C, &token)?, None);
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "refuses a token whose edits it has")]
+fn known_issue_a_token_with_a_digest_is_refused_once_its_holders_have_restarted() {
+    let (mut world, mut abandoned) = (settled(3).unwrap(), Vec::new());
+    for id in 0..400 {
+        abandoned.push(world.prepare(A, vec![note(-1 - id)]).unwrap());
+        world.save(A, vec![note(id)]).unwrap();
+    }
+    let token = world.token_of_a_commit(A, abandoned.remove(0)).unwrap();
+    world.run_for(5000).unwrap();
+    world.isolate(A);
+    world.token_of_a_commit(C, abandoned.remove(0)).unwrap();
+    assert_eq!(world.refusal(C, &token).unwrap(), None);
+    [B, C].into_iter().for_each(|edge| world.kill(edge));
+    world.run_for(10_000).unwrap();
+    assert_eq!(world.refusal(C, &token).unwrap(), None, "C refuses a token whose edits it has");
 }
 
 #[test]

@@ -55,8 +55,8 @@ fn a_side_shares_what_only_its_last_edge_heard_before_a_split() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_heard_bound_becomes_no_total_in_a_split() -> Result<()> {
+/// A and D are cut off. Their trees have one impression, and A shows 101.
+pub(super) fn with_a_bound_at_a() -> Result<World> {
     let mut world = settled(6)?;
     world.cut_off(&[A, D]);
     world.run_for(5000)?;
@@ -64,6 +64,12 @@ fn a_heard_bound_becomes_no_total_in_a_split() -> Result<()> {
     world.run_for(3000)?;
     let stamp = world.prepare_add(B, 1)?;
     world.commit(A, &stamp)?;
+    Ok(world)
+}
+
+#[test]
+fn a_heard_bound_becomes_no_total_in_a_split() -> Result<()> {
+    let mut world = with_a_bound_at_a()?;
     let token = world.token_of_a_read(A)?;
     world.request(D, Request::Reach(token))?;
     world.run_for(20_000)?;
@@ -71,5 +77,21 @@ fn a_heard_bound_becomes_no_total_in_a_split() -> Result<()> {
         (world.read_level(D, "impressions")?, world.sent_level(D, "impressions")?),
         (101, 1)
     );
+    Ok(())
+}
+
+#[test]
+fn a_restart_does_not_forget_that_a_bound_may_hide_adds() -> Result<()> {
+    let mut world = with_a_bound_at_a()?;
+    let token = world.token_of_a_read(A)?;
+    world.request(D, Request::Reach(token))?;
+    world.run_for(2000)?;
+    world.hand_over_impressions(0, A, 50)?;
+    for _ in ["before a restart", "after it"] {
+        world.run_for(15_000)?;
+        assert_eq!(world.read_level(D, "impressions")?, 101);
+        assert!(!world.core(D).is_current(world.now));
+        world.kill(D);
+    }
     Ok(())
 }

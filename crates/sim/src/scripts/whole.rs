@@ -17,7 +17,23 @@ impl World {
     }
 }
 
-/// Its adds may show at another moment, which is a stop of the promise.
+#[test]
+#[should_panic(expected = "shows half of a write")]
+fn known_issue_other_edges_show_the_edits_and_the_adds_of_a_write_apart() {
+    let mut world = settled(6).unwrap();
+    let add = world.tally_write((relation("impressions"), 0, TallyOp::Add(1))).0;
+    let writes = vec![world.insert_tracer().0, add];
+    let write = Request::Write(super::slow::operator(), writes, Durability::Saved);
+    world.call(A, write, Call::Operator(Job::Write(Vec::new())));
+    for _ in 0..500 {
+        for edge in world.seats() {
+            let (edits, adds) = world.parts_at(edge).unwrap();
+            assert_eq!(edits, adds, "edge {edge} shows half of a write");
+        }
+        world.run_for(10).unwrap();
+    }
+}
+
 #[test]
 fn other_edges_show_the_edits_of_a_write_together_and_soon_its_adds_too() -> Result<()> {
     let mut world = settled(6)?;

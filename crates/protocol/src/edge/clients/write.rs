@@ -23,7 +23,7 @@ use crate::{
     edge::{
         Io, State,
         durability::{is_awaited, would_recover},
-        edits::{Order, enclose, entwine},
+        edits::{Order, Permit, enclose, entwine},
         identity::Identity,
         links::{Links, Written},
         message::Message,
@@ -80,7 +80,7 @@ pub(super) fn stamp(
     let mut author = identity.author.clone();
     let app = state.edits.latest.app().digest();
     let (seen, rests_on) = (state.edits.seen().clone(), DotSet::default());
-    let (priors, declarations, origin, order) = Default::default();
+    let (priors, declarations, origin, lists_deleted_keys, order) = Default::default();
     let mut stamp = Stamp {
         app,
         edit: None,
@@ -91,11 +91,13 @@ pub(super) fn stamp(
         priors,
         declarations,
         origin,
+        lists_deleted_keys,
         order,
     };
     if !edits.is_empty() {
         let may_travel = commit == Commit::PerhapsLater || !updates.is_empty();
         let prepared = state.edits.prepare(&mut author, &edits, may_travel)?;
+        stamp.lists_deleted_keys = prepared.lists_deleted_keys && !prepared.rests_on.is_empty();
         (stamp.edit, stamp.rests_on) = (Some(prepared.encoding), prepared.rests_on);
     }
     if !updates.is_empty() {
@@ -309,6 +311,16 @@ impl OpenWrite {
         }
         let edit = stamp.edit.as_ref().map(|bytes| state.edits.decode(bytes)).transpose()?;
         let updates = stamp.batch.as_deref().map(Batch::updates).transpose()?.unwrap_or_default();
+        // It shows without some earlier edits only once they are known to be lost, and those never become safe.
+        if let Some((edit, bytes)) = edit.as_ref().zip(stamp.edit.as_ref())
+            && stamp.order == Order::Free
+            && stamp.lists_deleted_keys
+            && !edit.seen().is_empty()
+            && !state.edits.seen().covers(&stamp.rests_on)
+            && state.edits.has_full_effect(edit, bytes)
+        {
+            stamp.rests_on = stamp.rests_on.intersection(state.edits.seen());
+        }
         let with_earlier = |edit: &Catalog| DotSet::join_all([edit.seen(), &stamp.rests_on]);
         let dots = edit.as_ref().map(with_earlier).unwrap_or_default();
         let own_dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();
@@ -325,8 +337,18 @@ impl OpenWrite {
             if let (Some(batch), Order::AfterListed(earlier)) = (&mut stamp.batch, &stamp.order) {
                 batch.edits = enclose(&bytes, &DotSet::join_all([&**earlier, &stamp.rests_on]));
             }
-            if stamp.order == Order::AfterCounts {
-                state.edits.after_counts.note(&own_dots, io.disk);
+            if let Order::AfterCounts(token) = &stamp.order {
+                state.edits.note_after_counts(
+                    &own_dots,
+                    token.levels.as_ref(),
+                    &state.tree,
+                    io.disk,
+                );
+                if let Some(batch) = &mut stamp.batch
+                    && let Some(permit) = Permit::new(&own_dots, &stamp.rests_on, token)
+                {
+                    permit.enclose_in(batch);
+                }
             }
             state.edits.commit(edit, bytes, &stamp.rests_on, io);
         }

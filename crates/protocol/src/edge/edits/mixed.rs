@@ -15,7 +15,7 @@ use bytes::Bytes;
 use driftwood_lattice::DotSet;
 
 use super::{
-    Edits,
+    Edits, Permit,
     encoding::{Adds, split_adds, with_adds},
 };
 use crate::{Updates, WireError, batch::Batch, edge::Io, stored};
@@ -57,9 +57,13 @@ impl Edits {
     /// Commits the edits that another edge's batch has `enclosed`.
     pub fn commit_enclosed(&mut self, mut enclosed: &[u8], io: &mut Io) -> Result<(), WireError> {
         while !enclosed.is_empty() {
-            let ((edit, rests_on), rest) = stored::decode_front(enclosed)?;
-            io.note("edits_enclosed_in_batches");
-            self.commit_passed_on(edit, &rests_on, io)?;
+            let ((edit, rests_on), rest): ((Bytes, _), _) = stored::decode_front(enclosed)?;
+            if let Some(permit) = Permit::read(&edit)? {
+                self.keep_permit(&permit, io.disk);
+            } else {
+                io.note("edits_enclosed_in_batches");
+                self.commit_passed_on(edit, &rests_on, io)?;
+            }
             enclosed = rest;
         }
         Ok(())

@@ -20,6 +20,7 @@ mod mixed;
 mod news;
 mod order;
 mod pages;
+mod permits;
 mod removals;
 mod snapshots;
 mod transfer;
@@ -33,15 +34,16 @@ use deferred::Deferred;
 pub(super) use deferred::DeferredStamp;
 use driftwood_flow::{App, Author, Catalog, Edit, Key, LargeJoin, RelationId, Replica};
 use driftwood_lattice::{DotSet, Lattice};
-use encoding::{Removed, decode_catalog, with_removals};
+use encoding::{Removed, decode_catalog, listed_removals, with_removals};
 use fetching::Source;
 use log::{EditLog, Origin};
 use lone::{Lone, LoneEdits};
 pub(super) use mixed::{enclose, entwine};
 use news::News;
-use order::AfterCounts;
+use order::Followers;
 pub(crate) use order::Order;
 use pages::{PAGE_BYTES, Section};
+pub(super) use permits::Permit;
 use removals::Removals;
 pub(super) use snapshots::{MergedTables, batches_of_edits};
 pub use snapshots::{SnapshotEdits, stored_edits};
@@ -79,7 +81,10 @@ pub(super) struct Edits {
     /// Clients' edits that `safe` still lacks.
     lone: LoneEdits,
     pub deferred: Deferred,
-    pub after_counts: AfterCounts,
+    pub after_counts: Followers,
+    /// Those of them that follow what only an overlay shows.
+    pub after_bounds: Followers,
+    may_have_permits: bool,
     removals: Removals,
     pub news: News,
     pub unsettled: Unsettled,
@@ -93,6 +98,7 @@ pub(super) struct Prepared {
     pub encoding: Bytes,
     /// The earlier edits without which it might not show.
     pub rests_on: DotSet,
+    pub lists_deleted_keys: bool,
 }
 
 impl Edits {
@@ -142,7 +148,9 @@ impl Edits {
             is_alone,
             lone,
             deferred: Deferred::open(disk)?,
-            after_counts: AfterCounts::open(disk)?,
+            after_counts: Followers::open(b"edits after counts", disk)?,
+            after_bounds: Followers::open(b"edits after bounds", disk)?,
+            may_have_permits: true,
             removals,
             news: News::default(),
             unsettled,
@@ -253,7 +261,10 @@ impl Edits {
                 continue;
             }
             let rows = DotSet::from_iter(rows.chain(removals.map(|removal| removal.row)));
-            if removed_dots.entry(table).or_default().merge(&rows) && may_travel {
+            // If earlier edits are lost, a row may be back under a key that has none now.
+            let is_idle_delete = rows.is_empty() && matches!(edit, Edit::Delete { .. });
+            if (removed_dots.entry(table).or_default().merge(&rows) || is_idle_delete) && may_travel
+            {
                 removed.push(Removed { table, key, rows });
             }
         }
@@ -264,13 +275,14 @@ impl Edits {
         let bytes_max =
             if may_travel { Stamp::EDIT_BYTES_MAX } else { Stamp::PLAIN_EDIT_BYTES_MAX };
         let fits = |it: &Bytes| it.len() <= bytes_max;
+        let lists_deleted_keys = listed.as_ref().is_some_and(fits);
         let encoding = listed
             .into_iter()
             .chain([plain])
             .find(fits)
             .ok_or(Refusal::RowsTooLarge(bytes_max >> 20))?;
         // An author's earlier dots may include those of stamps that were never committed.
-        Ok(Prepared { encoding, rests_on: rests_on.intersection(self.seen()) })
+        Ok(Prepared { encoding, rests_on: rests_on.intersection(self.seen()), lists_deleted_keys })
     }
 
     /// Takes a client's edit, whose encoding is `bytes`. It shows once all that it `rests_on` is here.
@@ -285,6 +297,26 @@ impl Edits {
             }
             None => self.show(edit, &bytes, io.disk),
         }
+    }
+
+    /// Whether `edit`, whose encoding is `bytes`, has been merged and has all its effect, whatever earlier
+    /// edits are lost: each row that it updates has come, and no other row stands under a key that it writes.
+    pub fn has_full_effect(&self, edit: &Catalog, bytes: &[u8]) -> bool {
+        let catalog = self.latest.catalog();
+        let are_rows_unrivalled = |id| {
+            let (table, changes) = (catalog.table(id), edit.table(id));
+            let mut rows = changes.incarnations().map(|(row, _)| row).chain(changes.awaited());
+            rows.all(|row| match table.incarnation(row) {
+                Some(live) => table.rivals(row, live.row()).next().is_none(),
+                None => self.seen().contains(row),
+            })
+        };
+        let is_cleared = |Removed { table, key, .. }: &Removed| {
+            catalog.table(*table).get(key).all(|(row, _)| edit.seen().contains(row))
+        };
+        self.seen().covers(edit.seen())
+            && self.vocabulary.relations().all(|(id, _)| are_rows_unrivalled(id))
+            && listed_removals(bytes).is_some_and(|removed| removed.iter().all(is_cleared))
     }
 
     fn show(&mut self, edit: Catalog, bytes: &[u8], disk: &mut dyn Storage) {

@@ -3,13 +3,17 @@
 //! The committing edge has reached the token, and an edge [fetches](super::fetching) an edit only after
 //! those that its peer had before. But totals spread apart from edits, and more slowly. So an edit that
 //! follows counts goes to a peer only in an [answer](crate::edge::catch_up), which has the totals too.
+//! The answer's bounds may hide adds, so they are taken with an edit only if its token stands for some.
 //!
-//! Invariant: an edge that shows such an edit shows all the totals of the edge that it came from.
+//! Invariant: an edge that shows such an edit shows all that the token stands for.
 //! Cost: such an edit takes a comparison of totals at each hop. A record of one dot for each author.
+
+use std::collections::BTreeMap;
 
 use driftwood_lattice::{DotRun, DotSet, Lattice};
 
-use crate::{OpenError, ReadToken, Storage, storage::Space, stored};
+use super::Edits;
+use crate::{Cell, OpenError, ReadToken, Storage, edge::tree::Tree, storage::Space, stored};
 
 /// What a write must not overtake.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,7 +25,14 @@ pub(crate) enum Order {
     /// The edits that its edge has.
     AfterEdits,
     /// Those, and its totals.
-    AfterCounts,
+    AfterCounts(Box<Listed>),
+}
+
+/// What a token with counts stands for. Each part is `None` unless the token lists all of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Listed {
+    pub edits: Option<DotSet>,
+    pub levels: Option<BTreeMap<Cell, u64>>,
 }
 
 impl Order {
@@ -29,36 +40,60 @@ impl Order {
     const LISTED_RUNS_MAX: usize = 2048;
 
     pub fn after(token: &ReadToken) -> Self {
-        if token.has_counts() {
-            Self::AfterCounts
-        } else if token.more.edits.is_some() || token.seen.runs().len() > Self::LISTED_RUNS_MAX {
-            Self::AfterEdits
-        } else {
-            Self::AfterListed(token.seen.clone().into())
+        let is_short = token.seen.runs().len() <= Self::LISTED_RUNS_MAX;
+        let edits = (is_short && token.more.edits.is_none()).then(|| token.seen.clone());
+        if !token.has_counts() {
+            return edits.map_or(Self::AfterEdits, |it| Self::AfterListed(it.into()));
         }
+        let lists_counts = token.totals.is_none() && token.more.batch.is_none();
+        Self::AfterCounts(
+            Listed { edits, levels: lists_counts.then(|| token.levels.clone()) }.into(),
+        )
     }
 }
 
-/// The edits that follow counts. Each author's earlier ones are taken to do so too, which keeps the set short.
-pub(in crate::edge) struct AfterCounts(DotSet);
-
-fn key() -> Vec<u8> {
-    Space::Edge.key(&[b"edits after counts"])
+/// The edits that follow something. Each author's earlier ones are taken to do so too, which keeps the set short.
+pub(in crate::edge) struct Followers {
+    key: Vec<u8>,
+    dots: DotSet,
 }
 
-impl AfterCounts {
-    pub fn open(disk: &mut dyn Storage) -> Result<Self, OpenError> {
-        let dots = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
-        Ok(Self(dots.map_err(|_| OpenError::Damaged("order of edits"))?.unwrap_or_default()))
+impl Followers {
+    pub fn open(name: &[u8], disk: &mut dyn Storage) -> Result<Self, OpenError> {
+        let key = Space::Edge.key(&[name]);
+        let dots = disk.get(&key).map(|record| stored::decode(&record)).transpose();
+        let dots = dots.map_err(|_| OpenError::Damaged("order of edits"))?.unwrap_or_default();
+        Ok(Self { key, dots })
     }
 
     pub fn note(&mut self, dots: &DotSet, disk: &mut dyn Storage) {
-        if self.0.merge(&dots.runs().map(|it| DotRun { first: 1, ..it }).collect()) {
-            disk.put(&key(), &stored::encode(&self.0));
+        if self.dots.merge(&dots.runs().map(|it| DotRun { first: 1, ..it }).collect()) {
+            disk.put(&self.key, &stored::encode(&self.dots));
         }
     }
 
     pub fn among(&self, dots: &DotSet) -> DotSet {
-        self.0.intersection(dots)
+        self.dots.intersection(dots)
+    }
+}
+
+impl Edits {
+    /// Has the edit with these `dots` follow `levels`, which this edge shows, or else all that it shows.
+    pub fn note_after_counts(
+        &mut self,
+        dots: &DotSet,
+        levels: Option<&BTreeMap<Cell, u64>>,
+        tree: &Tree,
+        disk: &mut dyn Storage,
+    ) {
+        self.after_counts.note(dots, disk);
+        let is_overlaid = |(cell, &level): (&Cell, &u64)| {
+            tree.cells
+                .find(cell)
+                .is_some_and(|slot| tree.total_at(slot) < level.min(tree.shown_at(slot)))
+        };
+        if levels.map_or_else(|| tree.is_overlay_ahead(), |it| it.iter().any(is_overlaid)) {
+            self.after_bounds.note(dots, disk);
+        }
     }
 }
