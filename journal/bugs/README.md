@@ -16,6 +16,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A cap once seemed to take 32 s to spread among 1,000 edges](cap-lag-of-32-s.md)
 - [A carrier showed a batch that its keepers would never count](carried-batch-behind-a-gap.md)
 - [Keepers overlook a carrier's lost sum while other ledgers count](carriers-lost-sum.md)
+- [An edge that had caught up gave phones no edit to carry](caught-up-edge-gave-no-edits-to-carry.md)
 - [A refused write showed once the phone could read its tally](check-passed-over-unreadable-tallies.md)
 - [`check` and `apply` passed mistakes in silence](check-was-silent.md)
 - [A wiped edge waited for data that only makes downloads smaller](checkpoints-delay-catching-up.md)
@@ -24,6 +25,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A cloned phone was told "safe" of an add that was lost](cloned-phone-told-safe.md)
 - [A clone's write could count in part](clones-write-in-part.md)
 - [A closed day put every key in a set](closed-day-in-every-set.md)
+- [`cluster up` could cut an edge's hand-over short](cluster-up-cut-a-hand-over-short.md)
 - [Edges that were short of CPU made each other slower, and never recovered from a split](collapse-after-a-split.md)
 - [A comma in a key wrote another row](comma-in-a-key.md)
 - [Commands passed on a SQL file that was never applied](commands-passed-on-an-unapplied-file.md)
@@ -81,7 +83,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A keeper skipped a batch that it held](filler-passed-a-held-batch.md)
 - [`rotate --finish` reported success while the old key was still good](finish-did-nothing.md)
 - [Two of a new cluster's three edges could not retire the third](first-edge-has-no-vote.md)
-- [Open: a keeper that is catching up is sent a page of batches that it has](first-page-sent-again.md)
+- [A keeper that was catching up was sent batches that it had](first-page-sent-again.md)
 - [Four fixes to the operator's tools went too far](fixes-to-the-tools-went-too-far.md)
 - [A follower stopped every commit of the primary](follower-became-the-synchronous-standby.md)
 - [The follower copied other rows than PostgreSQL had](follower-copied-other-rows-than-postgresql-had.md)
@@ -119,6 +121,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Keepers misjudged a total that the count had passed, in both directions](judging-a-passed-total.md)
 - [A keeper with an empty book hid the writes around it](keeper-with-an-empty-book.md)
 - [Keepers that had counted different bodies under one stamp differed for good](keepers-with-different-bodies.md)
+- [Kept rows were read by another view of the same name](kept-rows-were-read-by-another-view.md)
 - [One phone could add keys at every edge at once, and every edge kept them all](keys-at-every-edge.md)
 - [A lapsed vote closed today](lapsed-vote-closed-today.md)
 - [Large batches that add nothing were nearly free, and could fill a cut-off keeper](large-batches-that-add-nothing.md)
@@ -138,9 +141,11 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A listener slept through a new token](listener-slept-through-a-new-token.md)
 - [Under load, totals did not go around failed links](load-kept-totals-from-going-around.md)
 - [On a busy machine the load tool let no phone leave between two stops](load-skips-every-step.md)
+- [A lone edge forgot its policy with its disk](lone-edge-forgets-its-policy-with-its-disk.md)
 - [A lone edge did not get over a start on a full disk](lone-edge-on-a-full-disk.md)
 - [Lone edge on a new port cannot be backed up](lone-edge-on-a-new-port-cannot-be-backed-up.md)
 - [A long default used up an edge's memory](long-default-exhausted-memory.md)
+- [Clones of a phone were never current again](lookups-starved-checks.md)
 - [Adds that passed a lost total during the search for it were called safe](lost-totals-that-still-hide-adds.md)
 - [Many refused rows hold up the export](many-refused-rows-hold-up-the-export.md)
 - [Open: many joins that were applied before their rows use up an edge's memory](many-views-before-their-rows.md)
@@ -153,23 +158,29 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Under steady edits, an edge beside the last release was never current](never-current-beside-the-last-release.md)
 - [A new edge took writes that the cluster forbade](new-edge-had-no-rules.md)
 - [New edge lacks a good seal key](new-edge-lacks-a-good-seal-key.md)
+- [New edges served an empty list beside a wiped lone edge](new-edges-serve-an-empty-list-beside-a-wiped-lone-edge.md)
+- [A new game dropped rows that shared its key](new-game-drops-rows-that-share-its-key.md)
 - [Capped ads came back while a phone took a new SQL file](new-limits-met-old-counts.md)
 - [New token without a role keeps the old role](new-token-without-a-role-keeps-the-old-role.md)
 - [A view with large values could not be paged](next-too-large.md)
 - [An offline phone was refused a write that it could have made online](offline-write-refused.md)
+- [Replaced and retired machines served on after a rotation](old-machines-serve-on-after-a-rotation.md)
 - [An old page, or a redo log without its end, was served as whole](old-parts-served-as-whole.md)
 - [A resumed download started again from nothing](older-pack-restarted-a-download.md)
 - [An older row came back until the write that removed it arrived](older-row-comes-back.md)
 - [A phone with a right clock showed the wrong day](one-clock-confirmed-the-date.md)
+- [One edition stood for two publications](one-edition-for-two-publications.md)
 - [One failed request was taken for silence](one-failed-request-was-silence.md)
 - [One phone set the rate of all connections](one-phone-set-the-rate-of-connections.md)
 - [One bad sector could take both copies of a phone's record](one-sector-took-both-records.md)
 - [One slow edge stopped the lists of all the others](one-slow-edge.md)
 - [Damage to a page's header hid rows from a running replica](page-header-hides-rows.md)
 - [Pages missed rows, repeated them, or never ended](pages-noted-their-place-by-whole-rows.md)
+- [A pair could not retire its dead edge](pair-cannot-retire-its-dead-edge.md)
 - [A phone carries an edit past its token](phone-carried-an-edit-past-its-token.md)
 - [A phone with a right clock went back days](phone-goes-back-days.md)
 - [A phone held the count of every past campaign in memory](phone-held-every-past-count.md)
+- [A phone was sent a later write without the earlier](phone-is-sent-a-later-write-without-the-earlier.md)
 - [A phone never tried an address that had once retired](phone-shunned-a-retired-address.md)
 - [A phone took an older SQL file for the cluster's last word](phone-took-an-older-file-for-the-last.md)
 - [A phone's pages give a key twice](phones-pages-give-a-key-twice.md)
@@ -185,11 +196,13 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [One write that a new role might not make held up all later ones](refused-write-blocks-later-ones.md)
 - [An edge that had taken many edits alone froze when it rejoined](rejoining-with-many-edits.md)
 - [Repairs and new edges waited where nothing forced them to](repairs-waited-for-nothing.md)
+- [A repeated replace later evicted the new machine](repeated-replace-later-evicts-the-new-machine.md)
 - [A replaced machine's saved writes were shut out, and its advice lost them](replaced-machines-writes.md)
 - [A phone was told "current" without counts that its edge had called safe](resent-batch-holds-back-a-safe-one.md)
 - [A stamp that was sent again was free, whatever keys were under it](resent-stamp.md)
 - [A phone could be reset while a retired edge still held what it had been shown](reset-without-a-retired-edge.md)
 - [A full edge forgot a revocation when it restarted](restarted-full-edge-forgot-a-revocation.md)
+- [A restore could not fill an empty volume](restore-cannot-fill-an-empty-volume.md)
 - [`restore --all` dropped a batch that lay behind a gap](restore-dropped-a-batch-behind-a-gap.md)
 - [`restore` dropped edits and batches that its backup had](restore-dropped-edits.md)
 - [What a restore had undone came back](restore-fenced-nothing-off.md)
@@ -200,6 +213,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Resumed backup holds half a write](resumed-backup-holds-half-a-write.md)
 - [A resumed download fetched the changes twice](resumed-download-fetched-the-changes-twice.md)
 - [`retire` dropped adds that were waiting for a ledger that did not exist yet](retire-after-an-interrupted-seal.md)
+- [A retirement gave a ledger to a dead edge](retire-gives-a-ledger-to-a-dead-edge.md)
 - [Two retirements after an interrupted `grow` left one keeper](retire-left-a-lone-keeper.md)
 - [An edge that was handing over refused the exporter](retiring-edge-refused-the-exporter.md)
 - [Retried stamp hides safe adds at a refounded edge](retried-stamp-hides-safe-adds-at-a-refounded-edge.md)
@@ -229,9 +243,10 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Watch ended when one edge of five died](silence-outranked-an-answer.md)
 - [On a slow disk a wiped edge needed 80 to 104 s to catch up](slow-disk.md)
 - [On a slow link a phone's sync timed out for ever](slow-link-never-syncs.md)
-- [Open: on a slow link, a change of the layout delays an edge that is catching up](slow-links-and-new-layouts.md)
+- [On a slow link, a change of the layout delayed an edge that was catching up](slow-links-and-new-layouts.md)
 - [A transfer that was slower than a timer began again from nothing, for ever](slow-links-between-edges.md)
 - [After a long recovery on slow links, batches were held for many seconds more](slow-to-let-go.md)
+- [Small faults of the commands and the console](small-faults-of-commands-and-the-console.md)
 - [Under a fault, a small write cost every total](small-writes-cost-every-total.md)
 - [Six small wrong answers](small-wrong-answers.md)
 - [A SQL file that only one disk had reached phones](sql-file-on-one-disk.md)
@@ -249,6 +264,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Edges that were starved of CPU gave stale answers](starved-edges.md)
 - [`status` said that all was well, or blamed the wrong edges](status-was-well-without-evidence.md)
 - [Status with an old profile calls live edges dead](status-with-an-old-profile-calls-live-edges-dead.md)
+- [One stolen edge closes days, and adds webhooks](stolen-edge-closes-days-and-adds-webhooks.md)
 - [A stolen edge could end a seat for good](stolen-edge-ended-a-seat.md)
 - [A stolen edge could plant a token key, and lock the operator out](stolen-edge-planted-a-key.md)
 - [A stolen administrator's token could outlast every rotation](stolen-token-changed-keys.md)
@@ -280,7 +296,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A total that had outlived its batches hid adds that were called safe](total-without-its-batches.md)
 - [A total without its shares hid a side's own adds](total-without-its-shares.md)
 - [What two keepers had folded hid later adds](totals-of-a-pair-hid-adds.md)
-- [Two writers leave a third edge seconds behind](two-writers-leave-a-third-edge-behind.md)
+- [Two writers left a third edge seconds behind](two-writers-leave-a-third-edge-behind.md)
 - [Undone file returns with its edge](undone-file-returns-with-its-edge.md)
 - [A restore that was thrown away still did harm, and old machines missed a real one](unused-restore-harmed-the-live-cluster.md)
 - [A restore that was never used stopped the live cluster](unused-restore.md)
@@ -289,10 +305,12 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An updated game refused writes until it synced](updated-game-refused-writes.md)
 - [A device's folder from the last release would not have opened](version-3-folders.md)
 - [Views that grew after their file was applied could use up an edge's memory together](views-that-grow-together.md)
+- [A waiting command never ended after a token rotation](waiting-command-never-ends-after-a-token-rotation.md)
 - [An edge that was away waited for a dead one](waiting-for-an-away-edge.md)
 - [Webhook events came days early, or waited behind refused ones](webhook-events-came-early-or-late.md)
 - [`retire`, `replace` and a rollback dropped a webhook's waiting events](webhook-queues-were-not-counted-as-data.md)
 - [Webhooks stopped at midnight without a majority](webhooks-stopped-at-midnight-without-a-majority.md)
+- [A phone forgets a refusal, and an erased slice's counts](what-a-phone-forgets.md)
 - [One `why` could use up an edge's memory](why-memory.md)
 - [Why stated a false total](why-summed-part-of-a-group.md)
 - [One update of a wide row stopped its edge for half a minute](wide-update.md)

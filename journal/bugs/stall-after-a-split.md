@@ -25,3 +25,20 @@ An edge also waits six times its own recent delay, up to 6 s, before it copies a
 With that bound, one run went on through the split, paused for 15 s when it healed, and had finished 418 syncs by 105 s, with no wrong answer.
 
 **Still open.** That run finished all 804 syncs, but failed: after the ten-way split healed, syncs paused for 25 s, and 25 reads lacked counts. Nothing was lost or doubled, and all agreed 48 s after the last fault. `9cbd458` passes. Two other runs ended during the history before the load, on 30 s of silence. The machine was busy, and we have not traced them. We have not run 1,000 edges.
+
+## Four more runs, all failed
+
+Each had its eight cores, while builds saturated the other cores of the same virtual machine.
+
+| Build | What happened |
+|---|---|
+| `de3b896b` | No sync from 170 s on, 489 of 804 in all, 140 wrong answers, and no agreement. The host took about 10% of the edges' cores. |
+| `de3b896b` | 15 syncs between 75 and 210 s, 346 wrong answers and 964 backward reads. All agreed after 22 s. |
+| With the fix below | An edge did not get the history's edits in time, before the load. |
+| The same | 140 of 800 returns, 239 wrong answers and 634 backward reads. None was lost or doubled, and all agreed after 51 s. It was already slow before the first fault. |
+
+**One cause is fixed.** In a split each edge asks a watcher, once a round, for the shares that it remembers of silent siblings. For each node the watcher made a pass over all its shares, up to 262,000.
+In the ten-way split that was 23% of the samples of a profile. With an index by node it is 6%. That costs up to 12 MB more. No test fails without the index, since only a clock could tell.
+
+**It did not cure the stall.** The edges use about 90% of their cores when all is calm. After the healing, another 16% of the samples were in sending and hearing shares, and 7% in seeking orphaned totals.
+The two backward reads that we looked at are one row, whose new insert reached the phones after the tool's limit. So they are stale lists, which were called not current. We have not read the others.

@@ -17,6 +17,7 @@ pub const CASES: &[&str] = &[
     "old-folder-cannot-drop-a-set-on-a-full-disk",
     "old-folders-download-still-takes-the-room-of-writes",
     "old-game-is-current-with-other-rows-on-a-closed-day",
+    "old-game-keeps-a-deleted-row-after-a-view-is-sliced",
     "old-stand-in-keeps-every-batch-of-a-pact",
     "page-from-before-the-upgrade-turns-the-check-off",
     "phone-learns-no-edges-after-a-restore-and-a-rollback",

@@ -22,7 +22,7 @@ use driftwood_edge::cluster::ClusterFolder;
 use driftwood_protocol::EdgeId;
 
 /// After which an edge that was asked to stop is killed. That loses nothing that it confirmed.
-const STOP_TIME_MAX: Duration = Duration::from_secs(5);
+const STOP_TIME_MAX: Duration = driftwood_edge::STOP_LIMIT.saturating_add(Duration::from_secs(1));
 
 /// Dropping it stops every edge, and waits for them.
 pub struct Processes {

@@ -47,6 +47,8 @@ use crate::{
 const DRAIN_LIMIT: Duration = Duration::from_secs(3);
 /// And then its writes, to become safe.
 const HAND_ON_LIMIT: Duration = Duration::from_secs(5);
+/// The longest that an edge waits for others, once it is asked to stop.
+pub const STOP_LIMIT: Duration = DRAIN_LIMIT.saturating_add(HAND_ON_LIMIT);
 
 /// An edge holds in memory whatever it reads often, and mostly only writes to its database.
 const CACHE_KIB: u32 = 1024;
