@@ -7,7 +7,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use driftwood_flow::Catalog;
 use driftwood_lattice::{DotSet, Lattice};
 use serde::{Deserialize, Serialize};
