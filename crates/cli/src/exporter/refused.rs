@@ -40,6 +40,8 @@ pub fn merge_or_keep(database: &mut Connection, tally: &Relation, rows: &[Cells]
         Ok(_) => database.batch_execute("RELEASE merging"),
         Err(error) if as_refusal(&error).is_some() => {
             database.batch_execute("ROLLBACK TO merging; RELEASE merging")?;
+            // Sifting is thousands of statements in one. If cancelled, it would be so at every try.
+            database.batch_execute("SET LOCAL statement_timeout = 0")?;
             rows.chunks(SIFTED_AT_ONCE).try_for_each(|it| database.batch_execute(&sift(tally, it)?))
         }
         Err(error) => Err(error),
