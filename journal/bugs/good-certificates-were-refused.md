@@ -13,3 +13,5 @@
 **Tests.** The cases `export-refuses-a-server-that-psql-trusts` and `webhook-refuses-certificates-that-the-system-trusts`. `export-takes-no-common-name-that-psql-refuses` and `a_server_that_dies_during_the_handshake_is_worth_waiting_for` guard the new code.
 
 **Cost.** OpenSSL is built in, since the command is linked statically. That needs `perl` and `make`, lengthens a first build by minutes, and its security fixes need a new build. As for `psql`, `sslrootcert` must now hold the chain's root, and not only an intermediate.
+
+**A regression,** found by an independent check of the fixes. OpenSSL refuses an absolute name such as `hooks.corp.test.`, and lets no wildcard cover `my_db.corp.test`. curl and libpq match names themselves. An edge now drops the last dot. It and the connectors forgive a mismatch of the name, and no other failure, if the first label has an underscore and a `subjectAltName` is `*.` before the other labels, of which there must be two. The test is `outside-names-that-the-system-trusts-are-refused`. The cost is that this rule is written twice, since the two crates share no library that has OpenSSL.

@@ -28,6 +28,8 @@ use crate::url::Url;
 /// The value of `sslrootcert` that names the system's authorities, and no file.
 const SYSTEM: &str = "system";
 const VERSION_NAMES: [&str; 4] = ["TLSv1", "TLSv1.1", "TLSv1.2", "TLSv1.3"];
+const HOSTNAME_MISMATCH: i32 = 62;
+const IP_ADDRESS_MISMATCH: i32 = 64;
 
 /// What is asked of TLS.
 pub struct Tls {
@@ -163,7 +165,7 @@ impl Connector {
         session.set_verify_hostname(self.checks_name);
         let (mode, host) = (session.verify_mode(), host.to_owned());
         session.set_verify_callback(mode, move |has_passed, check| {
-            has_passed || is_met_by_common_name(check, &host)
+            has_passed || is_met_by_common_name(check, &host) || is_met_by_wildcard(check, &host)
         });
     }
 }
@@ -171,12 +173,19 @@ impl Connector {
 /// Whether the failed `check` is that of the host's name, and libpq would pass it. OpenSSL looks only
 /// at `subjectAltName`. In a certificate without one, libpq takes the first common name.
 fn is_met_by_common_name(check: &X509StoreContextRef, host: &str) -> bool {
-    const HOSTNAME_MISMATCH: i32 = 62;
-    const IP_ADDRESS_MISMATCH: i32 = 64;
     let plain = check.current_cert().filter(|it| it.subject_alt_names().is_none());
     let name = plain.and_then(|it| it.subject_name().entries_by_nid(Nid::COMMONNAME).next());
     [HOSTNAME_MISMATCH, IP_ADDRESS_MISMATCH].contains(&check.error().as_raw())
         && name.is_some_and(|it| it.data().as_slice().eq_ignore_ascii_case(host.as_bytes()))
+}
+
+/// The same for a first label with an underscore, which a wildcard covers in libpq but not in OpenSSL.
+fn is_met_by_wildcard(check: &X509StoreContextRef, host: &str) -> bool {
+    let parts = host.split_once('.').filter(|it| it.0.contains('_') && it.1.contains('.'));
+    let names = check.current_cert().and_then(|it| it.subject_alt_names());
+    let (Some((_, domain)), Some(names)) = (parts, names) else { return false };
+    let mut covered = names.iter().filter_map(|it| it.dnsname()?.strip_prefix("*."));
+    check.error().as_raw() == HOSTNAME_MISMATCH && covered.any(|it| it.eq_ignore_ascii_case(domain))
 }
 
 /// Whether the connection ended during the handshake, though neither side had refused the other.

@@ -3,12 +3,16 @@
 use std::{
     fmt,
     io::{Read, Write},
+    net::IpAddr,
 };
 
 use openssl::{
     error::ErrorStack,
-    ssl::{HandshakeError, SslConnector, SslMethod, SslStream, SslVersion},
-    x509::{X509, X509VerifyResult, store::X509StoreBuilder, verify::X509VerifyFlags},
+    ssl::{HandshakeError, SslConnector, SslMethod, SslStream, SslVerifyMode, SslVersion},
+    x509::{
+        X509, X509StoreContextRef, X509VerifyResult, store::X509StoreBuilder,
+        verify::X509VerifyFlags,
+    },
 };
 use ureq::{
     Error,
@@ -36,6 +40,36 @@ impl SystemTls {
         settings.set_min_proto_version(Some(SslVersion::TLS1_2))?;
         Ok(Self(settings.build()))
     }
+
+    fn shake_hands(
+        &self,
+        host: &str,
+        socket: TransportAdapter,
+    ) -> Result<SslStream<TransportAdapter>, HandshakeError<TransportAdapter>> {
+        // The last dot of an absolute name is for the resolver. No certificate has it.
+        let host =
+            host.strip_suffix('.').filter(|it| it.parse::<IpAddr>().is_err()).unwrap_or(host);
+        let (mut session, name) = (self.0.configure()?, host.to_owned());
+        session.set_verify_callback(SslVerifyMode::PEER, move |has_passed, check| {
+            let is_met = !has_passed && is_met_by_wildcard(check, &name);
+            if is_met {
+                check.set_error(X509VerifyResult::OK);
+            }
+            has_passed || is_met
+        });
+        session.connect(host, socket)
+    }
+}
+
+/// Whether the failed `check` is that of the host's name, and curl would pass it. OpenSSL lets no
+/// wildcard cover a label with an underscore.
+fn is_met_by_wildcard(check: &X509StoreContextRef, host: &str) -> bool {
+    const HOSTNAME_MISMATCH: i32 = 62;
+    let parts = host.split_once('.').filter(|it| it.0.contains('_') && it.1.contains('.'));
+    let names = check.current_cert().and_then(|it| it.subject_alt_names());
+    let (Some((_, domain)), Some(names)) = (parts, names) else { return false };
+    let mut covered = names.iter().filter_map(|it| it.dnsname()?.strip_prefix("*."));
+    check.error().as_raw() == HOSTNAME_MISMATCH && covered.any(|it| it.eq_ignore_ascii_case(domain))
 }
 
 impl<Plain: Transport> Connector<Plain> for SystemTls {
@@ -52,7 +86,7 @@ impl<Plain: Transport> Connector<Plain> for SystemTls {
         }
         let mut socket = TransportAdapter::new(plain.boxed(), details.current_time.clone());
         socket.set_timeout(details.timeout);
-        let stream = self.0.connect(super::host(details.uri), socket).map_err(explain)?;
+        let stream = self.shake_hands(super::host(details.uri), socket).map_err(explain)?;
         let config = details.config;
         let buffers = LazyBuffers::new(config.input_buffer_size(), config.output_buffer_size());
         Ok(Some(Either::B(Encrypted { stream, buffers })))
