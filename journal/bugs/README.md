@@ -184,6 +184,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A phone never tried an address that had once retired](phone-shunned-a-retired-address.md)
 - [A phone took an older SQL file for the cluster's last word](phone-took-an-older-file-for-the-last.md)
 - [A phone's pages give a key twice](phones-pages-give-a-key-twice.md)
+- [Open: some planted bugs are no longer caught](planted-bugs-that-survive.md)
 - [A `PN_COUNTER` stopped counting in silence](pn-counter-stops.md)
 - [A power cut in a large write was called damage](power-cut-called-damage.md)
 - [After a power cut, edges waited for one that had died long before](power-cut-with-witnesses-in-memory.md)

@@ -20,10 +20,12 @@ A later independent reading listed 52 (N-1 to N-52). We held each to the rule th
 
 | Verdict | Which |
 |---|---|
-| Forced | N-1, N-2, N-3, N-8, N-12, N-14, N-18, N-33, N-38, N-41, N-43, N-45; N-9 and N-35 for reads; N-17 for an add at an edge that is alone; N-19 for another edge's stamp |
-| A choice of scope or cost, stated as one | N-10, N-13, N-15, N-22, N-23, N-27, N-28, N-30, N-31, N-36, N-40, N-46, N-47 for marks, N-48, N-51, N-52 |
+| Forced | N-1, N-2, N-3, N-8, N-12, N-14, N-18, N-38, N-43, N-45; N-9 and N-35 for reads; N-17 for an add at an edge that is alone; N-19 for another edge's stamp |
+| A choice of scope or cost, stated as one | N-10, N-13, N-15, N-23, N-27, N-28, N-30, N-31, N-33, N-36, N-46, N-47 for marks, N-48, N-51, N-52 |
 | Fixed | N-19 for an edge's own stamp, N-25, N-37 up to 256 KB of files, N-50 for a cluster that grows |
-| A bug, in the known issues | N-4 to N-7, N-11, N-16, N-20, N-21, N-24, N-26, N-29, N-32, N-34, N-39, N-42, N-44, N-49, and the rest of N-9, N-17, N-35, N-37, N-47 and N-50 |
+| A bug, in the known issues | N-4 to N-7, N-11, N-16, N-20, N-21, N-22, N-24, N-26, N-29, N-32, N-34, N-39, N-40, N-41, N-42, N-44, N-49, and the rest of N-9, N-17, N-35, N-37, N-47 and N-50 |
+
+We first called N-33 and N-41 forced, and N-22 and N-40 harmless choices. An independent check of the stops overruled all four, and showed that N-22 loses a safe write with no fault.
 
 Each of these now has a case that fails, and whose control passes. No fix has been built for them, so they have cost nothing.
 
@@ -34,3 +36,4 @@ Each of these now has a case that fails, and whose control passes. No fix has be
 | `cut-off-edge-refuses-an-update-of-a-row-that-it-lacks`, `wiped-edge-refuses-an-edit-while-it-is-cut-off` | An edit is stamped from the rows that it replaces. | To save the operations, and stamp them later. A stamp that is committed at two edges must still become one edit, and a mistyped key must still get an error. |
 | `token-of-many-counts-dies-with-a-retired-edge` | The token names its edge in place of the counts. We first wrote the case with no later add, and it passed, since the digests still matched. | To take a finished hand-over as proof of what that edge showed. |
 | `unused-stamp-is-in-doubt-after-a-seal` | Every commit for a sealed ledger is refused. | To judge it against the summary, as a device's update is. |
+| `phone-that-may-not-read-a-set-loses-its-insert` | The phone is never sent the length of the key's history, so it writes a shorter one. | An edge that stamps such a write for the phone, since the length would tell the phone what it may not read. |

@@ -203,7 +203,7 @@ typedef struct DriftwoodSyncReport {
   // Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt,
   // waiting or refused.
   bool safe;
-  // Every subscription is as current as the edge's. If not, the edge is catching up, or see below.
+  // Every subscription is as current as the edge's. If not, the edge may be behind, or see below.
   bool current;
   // Syncing again will not make it current: the token's role is unknown to the cluster, or may
   // not read something that the device has subscribed to.
@@ -214,7 +214,7 @@ typedef struct DriftwoodSyncReport {
   uint64_t bytes_up;
   // Bytes received, likewise.
   uint64_t bytes_down;
-  // How many of all the device's writes may not be counted, because their ledger lost all its disks.
+  // How many of all the device's writes may not be counted, as after a seal, a clone or a restore.
   uint64_t in_doubt;
   // How many writes an edge has declined for now. Later ones go on without them.
   uint64_t waiting;

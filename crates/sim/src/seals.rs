@@ -72,7 +72,7 @@ impl World {
         *self.paths.entry("writes_counted_after_a_seal").or_default() += counted as u64;
         keepers.iter().try_for_each(|&keeper| self.check_doubts(keeper, ledger))?;
         if is_quiet {
-            self.count_exactly_at(&Vec::from_iter(self.layout.edges()))?;
+            self.count_at(&Vec::from_iter(self.layout.edges()), usize::MAX)?;
         }
         self.heal_and_judge()
     }
@@ -217,9 +217,12 @@ impl World {
     }
 
     /// Adds 1 to a count at each of `edges`, and checks that every edge then shows just that.
-    ///
-    /// A total that has outlived its writes may hide some, if a status has said so, and they are not called safe.
     pub fn count_exactly_at(&mut self, edges: &[EdgeId]) -> Result<()> {
+        self.count_at(edges, 0)
+    }
+
+    /// The same, but a lost total that a status reports may hide up to `hidden_max` adds that are not called safe.
+    fn count_at(&mut self, edges: &[EdgeId], hidden_max: usize) -> Result<()> {
         self.run_for(8000)?;
         let (tally, key) = (relation("impressions"), 0);
         let count = |world: &Self, edge| -> Result<u64> {
@@ -238,7 +241,7 @@ impl World {
             |it: &&Claim| it.told < Told::Safe && self.record.may_be_under_a_lost_total(it);
         let unsafe_adds =
             self.record.claims[first..][..edges.len()].iter().filter(may_be_hidden).count();
-        let least = expected - lost.unwrap_or(0).min(unsafe_adds as u64);
+        let least = expected - lost.unwrap_or(0).min(unsafe_adds.min(hidden_max) as u64);
         let expected = count(self, edges[0])?.clamp(least, expected);
         for edge in self.layout.edges() {
             let shown = count(self, edge)?;

@@ -17,7 +17,7 @@ pub struct SyncReport {
     /// Every earlier write is on two edges' disks. If not, the edge is cut off, or some are in doubt,
     /// waiting or refused.
     pub safe: bool,
-    /// Every subscription is as current as the edge's. If not, the edge is catching up, or see below.
+    /// Every subscription is as current as the edge's. If not, the edge may be behind, or see below.
     pub current: bool,
     /// Syncing again will not make it current: the token's role is unknown to the cluster, or may
     /// not read something that the device has subscribed to.
@@ -28,7 +28,7 @@ pub struct SyncReport {
     pub bytes_up: u64,
     /// Bytes received, likewise.
     pub bytes_down: u64,
-    /// How many of all the device's writes may not be counted, because their ledger lost all its disks.
+    /// How many of all the device's writes may not be counted, as after a seal, a clone or a restore.
     pub in_doubt: u64,
     /// How many writes an edge has declined for now. Later ones go on without them.
     pub waiting: u64,
