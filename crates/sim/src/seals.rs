@@ -72,7 +72,7 @@ impl World {
         *self.paths.entry("writes_counted_after_a_seal").or_default() += counted as u64;
         keepers.iter().try_for_each(|&keeper| self.check_doubts(keeper, ledger))?;
         if is_quiet {
-            self.count_at(&Vec::from_iter(self.layout.edges()), usize::MAX)?;
+            self.add_and_count_at(&Vec::from_iter(self.layout.edges()), usize::MAX)?;
         }
         self.heal_and_judge()
     }
@@ -218,11 +218,11 @@ impl World {
 
     /// Adds 1 to a count at each of `edges`, and checks that every edge then shows just that.
     pub fn count_exactly_at(&mut self, edges: &[EdgeId]) -> Result<()> {
-        self.count_at(edges, 0)
+        self.add_and_count_at(edges, 0)
     }
 
     /// The same, but a lost total that a status reports may hide up to `hidden_max` adds that are not called safe.
-    fn count_at(&mut self, edges: &[EdgeId], hidden_max: usize) -> Result<()> {
+    fn add_and_count_at(&mut self, edges: &[EdgeId], hidden_max: usize) -> Result<()> {
         self.run_for(8000)?;
         let (tally, key) = (relation("impressions"), 0);
         let count = |world: &Self, edge| -> Result<u64> {
