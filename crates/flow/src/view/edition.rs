@@ -77,7 +77,7 @@ impl App {
             return false;
         };
         if self[view].columns.len() <= other[view].columns.len()
-            || !self.publishes_alike(other, view)
+            || !self.sends_alike(other, view)
         {
             return false;
         }
