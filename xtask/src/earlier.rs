@@ -12,12 +12,17 @@ pub const COMMITS: [&str; 2] = ["2c0f1acd", "b61d631c"];
 /// The fault cases that run one.
 pub const CASES: &[&str] = &[
     "backup-after-an-upgrade-is-called-damaged",
+    "earlier-game-opens-a-folder-and-lacks-its-past-counts",
     "edge-beside-the-last-release-is-never-current",
+    "large-call-never-reaches-an-old-edge-behind-a-proxy",
     "late-machine-of-the-last-release-evicts-a-live-edge",
+    "new-game-is-current-with-other-rows-than-its-old-edge",
     "old-folder-cannot-drop-a-set-on-a-full-disk",
     "old-folders-download-still-takes-the-room-of-writes",
+    "old-game-is-current-with-other-rows-of-a-scanned-set",
     "old-game-is-current-with-other-rows-on-a-closed-day",
     "old-game-keeps-a-deleted-row-after-a-view-is-sliced",
+    "old-game-with-the-right-rows-is-never-current",
     "old-stand-in-keeps-every-batch-of-a-pact",
     "page-from-before-the-upgrade-turns-the-check-off",
     "phone-learns-no-edges-after-a-restore-and-a-rollback",

@@ -76,9 +76,7 @@ impl App {
         else {
             return false;
         };
-        if self[view].columns.len() <= other[view].columns.len()
-            || !self.sends_alike(other, view)
-        {
+        if self[view].columns.len() <= other[view].columns.len() || !self.sends_alike(other, view) {
             return false;
         }
         let (mine, theirs) = (Origins::of(self, mine), Origins::of(other, theirs));
