@@ -17,6 +17,8 @@ Three independent checks of the fixes found these. Each has its case, which is e
 | `earlier-game-opens-a-folder-and-lacks-its-past-counts` * | Past counts moved to a new prefix, under the same storage version. | Raise the version. |
 | `large-call-never-reaches-an-old-edge-behind-a-proxy` * | A call is one write of up to 1 MB, whatever the edge. | Allow that only once an edge has offered pieces. |
 | `two-phones-of-one-player-erase-each-others-pieces` * | An edge keeps one batch's pieces for each subject. | Keep a few. |
+| `wrong-file-on-an-empty-disk-strands-saved-adds` | The edge stores the file that it was first started with. | Not known. |
+| `retire-waits-beside-an-unrelated-dead-edge` | Not traced. The dead edge may be one of the two recipients of the hand-over. | Not known. |
 
 `new-games-column-reads-a-tally-that-was-never-sent` is fixed, at no cost: `only_adds_columns` now asks `sends_alike`.
 
