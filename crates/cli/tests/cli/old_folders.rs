@@ -1,4 +1,4 @@
-//! Folders of other versions. `../folders/make.py` tells what those of storage versions 2, 3 and 6 to 9 hold.
+//! Folders of other versions. `../folders/make.py` tells what those of storage versions 2, 3 and 6 to 10 hold.
 
 use std::{
     collections::BTreeMap,
@@ -136,7 +136,7 @@ fn assert_everything_counts_once(site: &mut Site) {
 /// Otherwise the other tests would pass without migrating those.
 #[test]
 fn the_folders_of_each_version_have_every_kind_of_record() {
-    for version in [2, 3, 6, 7, 8, 9] {
+    for version in [2, 3, 6, 7, 8, 9, 10] {
         let desk = &unpack(version).desk;
         let kinds =
             [(2, "checkpoint"), (3, "edit"), (4, "batch"), (5, "book"), (6, "mark"), (7, "tree")];
@@ -182,6 +182,11 @@ fn folders_of_version_9_count_exactly_with_their_witnesses() {
     count_with_witnesses(9);
 }
 
+#[test]
+fn folders_of_version_10_count_exactly_with_their_witnesses() {
+    count_with_witnesses(10);
+}
+
 fn count_with_witnesses(version: u32) {
     let mut site = unpack(version);
     move_witnesses(&site.desk);
@@ -223,6 +228,11 @@ fn folders_of_version_9_count_exactly_without_their_witnesses() {
     count_without_witnesses(9);
 }
 
+#[test]
+fn folders_of_version_10_count_exactly_without_their_witnesses() {
+    count_without_witnesses(10);
+}
+
 fn count_without_witnesses(version: u32) {
     let mut site = unpack(version);
     fs::remove_dir_all(site.desk.path("witnesses")).unwrap();
@@ -257,6 +267,11 @@ fn a_backup_of_version_8_is_restored() {
 #[test]
 fn a_backup_of_version_9_is_restored() {
     restore_backup(9);
+}
+
+#[test]
+fn a_backup_of_version_10_is_restored() {
+    restore_backup(10);
 }
 
 fn restore_backup(version: u32) {

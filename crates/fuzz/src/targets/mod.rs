@@ -130,6 +130,13 @@ mod tests {
         assert_ne!(driftwood_protocol::STORAGE_VERSION, 9);
     }
 
+    /// And these those of `c662031f`.
+    #[test]
+    fn disks_of_storage_version_10_work_and_are_then_closed_to_that_version() {
+        migrate_and_run(10);
+        assert_ne!(driftwood_protocol::STORAGE_VERSION, 10);
+    }
+
     #[test]
     fn a_flipped_bit_in_a_version_without_a_copy_does_not_change_the_migration() {
         for version in 3..=5 {

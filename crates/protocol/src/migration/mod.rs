@@ -10,12 +10,13 @@
 //!
 //! A view's edition and an application's digest are stored too, so the plans that they hash must stay.
 //!
-//! Folders that versions 2, 3 and 6 to 9 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
-//! and the disks of versions 3 to 9 in `crates/fuzz/tests`. Versions 5 and 10 add records, which an earlier
+//! Folders that versions 2, 3 and 6 to 10 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
+//! and the disks of versions 3 to 10 in `crates/fuzz/tests`. Versions 5 and 10 add records, which an earlier
 //! release would leave stale.
 
 pub(crate) mod old_overlay;
 pub(crate) mod old_summary;
+mod to_version_11;
 mod to_version_4;
 mod to_version_6;
 mod to_version_7;
@@ -27,7 +28,7 @@ use std::ops::RangeInclusive;
 use crate::{MemoryStorage, OpenError, Storage, device, download, storage::Space};
 
 /// The version of the records, and of the database that holds them.
-pub const STORAGE_VERSION: u32 = 10;
+pub const STORAGE_VERSION: u32 = 11;
 
 /// The versions that can be opened. 2 was the first to be released.
 pub const STORAGE_VERSIONS: RangeInclusive<u32> = 2..=STORAGE_VERSION;
@@ -55,6 +56,9 @@ pub fn migrate(version: u32, disk: &mut dyn Storage) -> Result<(), OpenError> {
     }
     if version < 9 {
         to_version_9::holds(disk)?;
+    }
+    if version < 11 {
+        to_version_11::STEPS.iter().try_for_each(|step| step(disk))?;
     }
     Ok(())
 }
