@@ -23,6 +23,7 @@ pub const PROGRAMS: &[(&str, &str)] = &[
     ("openssl", "openssl"),
     ("/usr/sbin/nft", "nftables"),
     ("strace", "strace"),
+    ("/usr/sbin/nginx", "nginx"),
     ("mcs", "mono-mcs"),
     ("mono", "mono-runtime"),
     ("pg_ctlcluster", "postgresql"),
