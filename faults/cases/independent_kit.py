@@ -1,5 +1,6 @@
 """Plays one random history of `faults/independent` as a case."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -13,7 +14,7 @@ RUN = Path(__file__).resolve().parent.parent / "independent" / "run"
 
 def play(seed: int, *options: str) -> None:
     """A history that breaks a promise is kept, since its seed does not fix how processes interleave."""
-    kept = tempfile.mkdtemp(prefix="independent-")
+    kept = tempfile.mkdtemp(prefix="independent-", dir=os.environ.get("CASE_LOGS", "/tmp"))
     command = [sys.executable, str(RUN), f"--bin={BIN}", f"--sdk={SDK}", f"--keep={kept}", f"--seeds={seed}"]
     done = subprocess.run([*command, *options], stdout=subprocess.PIPE, text=True)
     print(done.stdout)

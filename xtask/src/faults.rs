@@ -11,7 +11,8 @@ use crate::{
 };
 
 /// What cargo is told, to build what the cases run.
-pub const BUILD: &str = "build --release --workspace";
+pub const BUILD: &str = "build --release --package driftwood-cli --package driftwood-lab \
+                         --package driftwood-sdk --package driftwood-sdk-bundle";
 
 /// Each program that the cases run, and the Debian package that has it.
 pub const PROGRAMS: &[(&str, &str)] = &[

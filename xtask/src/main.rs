@@ -72,8 +72,8 @@ enum Chore {
     Release(release::Options),
     /// Build the SDKs for C, Unity, Kotlin, Python and Swift, in target/sdk.
     Sdk,
-    /// Check format, lints, tests, doc examples and documentation, and then play the fault cases.
-    Test,
+    /// Check format, lints, tests, doc examples and documentation, and play the fault cases.
+    Test(check::Options),
     /// Upgrade edges one by one under load, to a build with other messages, and roll them back.
     Upgrade(upgrade::Options),
 }
@@ -95,7 +95,7 @@ fn main() -> ExitCode {
         Chore::Mutants { names, .. } => mutants::run(&names),
         Chore::Release(options) => release::run(&options),
         Chore::Sdk => sdk::build().map(drop),
-        Chore::Test => check::run(),
+        Chore::Test(options) => check::run(&options),
         Chore::Upgrade(options) => upgrade::run(&options),
     };
     // Returning the error would print a backtrace of this program under the real failure.

@@ -4,15 +4,11 @@ use std::{cell::LazyCell, fmt, fs, path::Path, process::Command};
 
 use anyhow::Result;
 
-use super::{FAULT_CASES, SCRIPTS_LINTS};
+use super::{
+    DOCUMENTATION, FAULT_CASES, SCRIPTS_LINTS,
+    programs::{CLI, LAB, POSTGRES, SDK, SERVERS, STORIES, TIMED},
+};
 use crate::{earlier, faults, javascript, shell, tools};
-
-const CLI: &str = "crates/cli/tests/cli/main.rs";
-const LAB: &str = "crates/lab/tests/lab/main.rs";
-const POSTGRES: &str = "crates/postgres/tests/connect.rs";
-const SDK: &str = "sdk/tests/main.rs";
-const SERVERS: &str = "crates/compare/tests/servers.rs";
-const TIMED: &str = "crates/lab/tests/timed/main.rs";
 
 /// Those tests of a step whose names contain one of `filters`. With no filter, the whole step.
 #[derive(Clone, Copy)]
@@ -81,6 +77,10 @@ const NEEDS: &[(Tests, Need)] = &[
     (tests(FAULT_CASES, earlier::CASES), Need::History),
 ];
 
+/// What a quick run leaves out, besides the fault cases that take longer than [`QUICK_CASE_S`].
+const SLOW: [&str; 4] = [DOCUMENTATION, SERVERS, STORIES, TIMED];
+const QUICK_CASE_S: &str = "5";
+
 /// How a machine falls short of a need.
 enum Lack {
     Packages(Vec<&'static str>),
@@ -125,6 +125,7 @@ pub struct Plan {
     /// Debian's packages.
     pub packages: Vec<&'static str>,
     pub skips: Vec<Skip>,
+    is_quick: bool,
 }
 
 /// Tests that are not run, and why.
@@ -135,16 +136,23 @@ pub struct Skip {
 
 impl Plan {
     /// Installs nothing yet. CI skips nothing: there, what is lacking fails a test.
-    pub fn for_this_machine(is_ci: bool) -> Result<Self> {
+    pub fn for_this_machine(is_ci: bool, is_quick: bool) -> Result<Self> {
         let mut lacks = Vec::new();
         for (tests, need) in NEEDS {
             lacks.extend(need.lack()?.map(|lack| (*tests, lack)));
         }
-        Ok(Self::new(lacks, is_ci, driftwood_packages::can_install))
+        let plan = if is_quick { Self::quick() } else { Self::default() };
+        Ok(plan.given(lacks, is_ci, driftwood_packages::can_install))
     }
 
-    fn new(mut lacks: Vec<(Tests, Lack)>, is_ci: bool, can_install: fn() -> bool) -> Self {
-        let (mut plan, can_install) = (Self::default(), LazyCell::new(can_install));
+    fn quick() -> Self {
+        let skip = |tests| Skip { tests, why: "--quick".into() };
+        let skips = SLOW.map(|step| skip(tests(step, &[]))).into();
+        Self { packages: Vec::new(), skips, is_quick: true }
+    }
+
+    fn given(self, mut lacks: Vec<(Tests, Lack)>, is_ci: bool, can_install: fn() -> bool) -> Self {
+        let (mut plan, can_install) = (self, LazyCell::new(can_install));
         // Packages come last, so that none is installed for a step that is skipped anyway.
         lacks.sort_by_key(|(_, lack)| matches!(lack, Lack::Packages(_)));
         for (tests, lack) in lacks {
@@ -172,7 +180,8 @@ impl Plan {
     /// What the test program `step` is told, to leave out the tests that are skipped.
     pub fn arguments(&self, step: &str) -> Vec<&'static str> {
         let filters = self.skipped_in(step).flat_map(|tests| tests.filters);
-        filters.flat_map(|filter| ["--skip", filter]).collect()
+        let within = (self.is_quick && step == FAULT_CASES).then_some(["--within", QUICK_CASE_S]);
+        filters.map(|filter| ["--skip", filter]).chain(within).flatten().collect()
     }
 
     fn skipped_in(&self, step: &str) -> impl Iterator<Item = Tests> {
@@ -205,23 +214,32 @@ mod tests {
 
     #[test]
     fn ci_skips_nothing_whatever_it_lacks() {
-        let plan = Plan::new(lacks(), true, || false);
+        let plan = Plan::default().given(lacks(), true, || false);
         assert!(plan.skips.is_empty());
         assert_eq!(plan.packages, ["chromium", "nginx"]);
     }
 
     #[test]
     fn a_user_who_cannot_install_skips_only_the_tests_that_need_a_package() {
-        let plan = Plan::new(lacks(), false, || false);
+        let plan = Plan::default().given(lacks(), false, || false);
         assert!(plan.packages.is_empty() && plan.runs(CLI) && plan.arguments(SDK).is_empty());
         assert_eq!(plan.arguments(CLI), ["--skip", "console::"]);
     }
 
     #[test]
     fn nothing_is_installed_for_a_step_that_is_skipped() {
-        let plan = Plan::new(lacks(), false, || true);
+        let plan = Plan::default().given(lacks(), false, || true);
         assert!(!plan.runs(TIMED) && plan.arguments(CLI).is_empty());
         assert_eq!(plan.packages, ["chromium"]);
+    }
+
+    #[test]
+    fn only_a_quick_run_leaves_out_what_is_slow() {
+        let (whole, quick) = (Plan::default(), Plan::quick().given(lacks(), true, || true));
+        assert!(whole.runs(TIMED) && whole.arguments(FAULT_CASES).is_empty());
+        assert!(!quick.runs(TIMED) && quick.runs(CLI) && quick.runs(FAULT_CASES));
+        assert_eq!(quick.arguments(FAULT_CASES), ["--within", QUICK_CASE_S]);
+        assert_eq!(quick.packages, ["chromium"]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The workspace's test programs, and which of them may share the machine.
+//! The workspace's test programs, and which of them need cores of their own.
 
 use std::{path::PathBuf, process::Command};
 
@@ -7,11 +7,19 @@ use serde::Deserialize;
 
 use crate::shell::{self, cargo};
 
+pub const CLI: &str = "crates/cli/tests/cli/main.rs";
+pub const LAB: &str = "crates/lab/tests/lab/main.rs";
+pub const POSTGRES: &str = "crates/postgres/tests/connect.rs";
+pub const SDK: &str = "sdk/tests/main.rs";
+pub const SERVERS: &str = "crates/compare/tests/servers.rs";
+pub const STORIES: &str = "crates/lab/tests/stories/main.rs";
+pub const TIMED: &str = "crates/lab/tests/timed/main.rs";
+
 /// What cargo is told, to build every test program.
 pub const BUILD: &str = "test --workspace --all-targets --no-run";
 
 /// The long programs that only compute, so that a busy machine cannot fail them, longest first.
-/// Every other program runs alone. Add none that has a timeout or asserts a duration.
+/// Every other program has its own cores. Add none that has a timeout or asserts a duration.
 const UNTIMED: [&str; 7] = [
     "crates/protocol/tests/device/main.rs",
     "crates/sim/src/lib.rs",
@@ -21,6 +29,9 @@ const UNTIMED: [&str; 7] = [
     "crates/lattice/tests/lattice/main.rs",
     "crates/flow/tests/flow/main.rs",
 ];
+
+/// The longest of the others, in the order in which they start.
+const LONG: [&str; 7] = [TIMED, STORIES, CLI, LAB, SERVERS, SDK, "crates/edge/tests/edge/main.rs"];
 
 /// A test program that has been built.
 pub struct Program {
@@ -33,7 +44,8 @@ pub struct Program {
 /// Every test program, once.
 pub struct Programs {
     pub untimed: Vec<Program>,
-    pub alone: Vec<Program>,
+    /// Those that may judge by the clock.
+    pub timed: Vec<Program>,
 }
 
 /// A line of cargo's `--message-format=json`.
@@ -65,7 +77,7 @@ impl Programs {
     pub fn list() -> Result<Self> {
         let output = cargo(BUILD).arg("--message-format=json").output()?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        let mut alone = Vec::new();
+        let mut timed = Vec::new();
         for line in String::from_utf8(output.stdout)?.lines() {
             if let Message::CompilerArtifact {
                 manifest_path,
@@ -77,17 +89,20 @@ impl Programs {
                 let source = target.src_path.canonicalize()?;
                 let source = source.strip_prefix(shell::root().canonicalize()?)?;
                 let package = manifest_path.parent().context("a manifest has a folder")?.into();
-                alone.push(Program { source: source.display().to_string(), executable, package });
+                timed.push(Program { source: source.display().to_string(), executable, package });
             }
         }
-        alone.sort_by(|a, b| a.source.cmp(&b.source));
+        timed.sort_by_cached_key(|program| {
+            let rank = LONG.iter().position(|source| *source == program.source);
+            (rank.unwrap_or(LONG.len()), program.source.clone())
+        });
         let mut untimed = Vec::new();
         for source in UNTIMED {
-            let index = alone.iter().position(|program| program.source == source);
+            let index = timed.iter().position(|program| program.source == source);
             let index = index.with_context(|| format!("{source} is gone: mend {}", file!()))?;
-            untimed.push(alone.remove(index));
+            untimed.push(timed.remove(index));
         }
-        Ok(Self { untimed, alone })
+        Ok(Self { untimed, timed })
     }
 }
 

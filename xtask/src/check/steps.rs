@@ -1,4 +1,4 @@
-//! Runs the steps of a check, alone or side by side, and keeps each one's time and outcome.
+//! Runs the steps of a check, and keeps each one's time and outcome.
 
 use std::{
     cmp::Reverse,
@@ -26,26 +26,28 @@ pub struct Steps {
 
 struct Outcome {
     name: String,
+    began: Duration,
     took: Duration,
     passed: bool,
 }
 
 impl Steps {
-    /// Steps that run beside others write to a file each in `logs`.
+    /// Steps write to a file each in `logs`, which is emptied first.
     pub fn new(logs: PathBuf) -> Result<Self> {
+        _ = fs::remove_dir_all(&logs);
         fs::create_dir_all(&logs)?;
         Ok(Self { started: Instant::now(), logs, ended: Mutex::default() })
     }
 
     /// Runs `command` with its output on the terminal. Says whether it passed.
-    pub fn run_alone(&self, name: &str, command: &mut Command) -> bool {
+    pub fn run_aloud(&self, name: &str, command: &mut Command) -> bool {
         eprintln!("\n{} {name}: started", self.clock());
         let started = Instant::now();
         self.end(name, started, "", shell::run(command))
     }
 
     /// Runs `command`, and prints its output in one piece when it ends. Says whether it passed.
-    pub fn run_beside(&self, name: &str, command: &mut Command) -> bool {
+    pub fn run_logged(&self, name: &str, command: &mut Command) -> bool {
         let log = self.logs.join(name.replace(|it: char| !it.is_alphanumeric(), "-") + ".log");
         eprintln!("{} {name}: started", self.clock());
         let started = Instant::now();
@@ -67,7 +69,12 @@ impl Steps {
         let heading = if output.is_empty() { String::new() } else { format!("\n--- {name}\n") };
         // One call, so that no other step's lines come between.
         eprintln!("{heading}{output}{} {name}: {verdict}", self.clock());
-        self.ended.lock().push(Outcome { name: name.into(), took, passed });
+        self.ended.lock().push(Outcome {
+            name: name.into(),
+            began: started - self.started,
+            took,
+            passed,
+        });
         passed
     }
 
@@ -82,7 +89,12 @@ impl Steps {
         let total_s = self.started.elapsed().as_secs();
         eprintln!("\n{} steps took {total_s} s. The longest:", ended.len());
         for step in ended.iter().filter(|step| step.took >= WORTH_LISTING) {
-            eprintln!("{:6} s  {}", step.took.as_secs(), step.name);
+            eprintln!(
+                "{:6} s, from {:4} s  {}",
+                step.took.as_secs(),
+                step.began.as_secs(),
+                step.name
+            );
         }
         let failed = Vec::from_iter(ended.iter().filter(|it| !it.passed).map(|it| &*it.name));
         ensure!(failed.is_empty(), "these steps failed, as told above:\n  {}", failed.join("\n  "));
@@ -112,7 +124,7 @@ mod tests {
     #[test]
     fn a_step_that_fails_or_cannot_start_fails_the_run_and_stops_no_other() -> Result<()> {
         for (program, passes) in [("true", true), ("false", false), ("no-such-program", false)] {
-            for run in [Steps::run_alone, Steps::run_beside] {
+            for run in [Steps::run_aloud, Steps::run_logged] {
                 let logs = tempfile::tempdir()?;
                 let steps = Steps::new(logs.path().into())?;
                 let work = |name: &str| _ = run(&steps, name, &mut Command::new(name));
