@@ -275,9 +275,9 @@ class Receiver(http.server.ThreadingHTTPServer):
 
     request_queue_size = 64
 
-    def __init__(self):
+    def __init__(self, at=None):
         self.is_up, self.ids = False, set()
-        super().__init__(("127.0.0.1", port()), self.Handler)
+        super().__init__(("127.0.0.1", at or port()), self.Handler)
         self.url = f"http://127.0.0.1:{self.server_port}/"
 
     def run(self):

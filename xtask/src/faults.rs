@@ -5,7 +5,6 @@ use std::{path::Path, process::Command};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    earlier,
     shell::{self, cargo},
     tools,
 };
@@ -36,11 +35,6 @@ pub fn run(words: &[String]) -> Result<()> {
     shell::run(&mut cargo(BUILD))?;
     let mut cases = Command::new("python3");
     cases.arg(shell::root().join("faults/run")).arg("--bin").arg(shell::target()?.join("release"));
-    if earlier::is_in_history() {
-        for commit in earlier::COMMITS {
-            cases.env(format!("BIN_{}", commit.to_uppercase()), earlier::build(commit)?);
-        }
-    }
     shell::run(cases.args(words))
 }
 

@@ -3,7 +3,6 @@
 mod api;
 mod check;
 mod demo;
-mod earlier;
 mod faults;
 mod fuzz;
 mod javascript;
@@ -27,9 +26,6 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Chore {
-    /// Build an earlier release for the fault cases, as a step of `test`.
-    #[command(hide = true)]
-    BuildEarlier { commit: String },
     /// Take phones offline, kill an edge, bring them back, and check every count.
     #[command(disable_help_flag = true)]
     Demo {
@@ -80,7 +76,6 @@ enum Chore {
 
 fn main() -> ExitCode {
     let outcome = match Chore::parse() {
-        Chore::BuildEarlier { commit } => earlier::build(&commit).map(drop),
         Chore::Demo { arguments } => demo::run(&arguments),
         Chore::Faults { words } => faults::run(&words),
         Chore::Fuzz(options) => fuzz::run(&options),

@@ -1,8 +1,14 @@
 //! `cargo xtask upgrade`: a rolling upgrade and a rollback under load, with every answer checked.
 //!
 //! The second build is a copy of the source with the edits in `next-release.toml`, so no shipped code knows of it.
+//! With `--from`, the first build is an earlier release instead, and the second is this source.
 
-use std::{collections::BTreeMap, fs, path::PathBuf, process::Command};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -17,6 +23,9 @@ pub struct Options {
     /// Use debug builds, which are quicker to make.
     #[arg(long)]
     debug: bool,
+    /// Upgrade from the release whose `driftwood-lab` is in this folder, with no rollback.
+    #[arg(long, value_name = "FOLDER")]
+    from: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -30,6 +39,13 @@ struct Edit {
 pub fn run(options: &Options) -> Result<()> {
     let (profile, folder) = if options.debug { ("dev", "debug") } else { ("release", "release") };
     let target = shell::target()?;
+    if let Some(release) = &options.from {
+        shell::run(cargo("build --workspace --bins --profile").arg(profile))?;
+        let earlier = release.join("driftwood-lab").canonicalize();
+        let earlier =
+            earlier.with_context(|| format!("no driftwood-lab in {}", release.display()))?;
+        return upgrade_from(&earlier, &target.join(folder).join("driftwood-lab"));
+    }
     let copy = target.join("next-release");
     mutants::write_copy(&copy, edited_files()?)?;
 
@@ -48,11 +64,23 @@ pub fn run(options: &Options) -> Result<()> {
         ("New games, while the edges are rolled back and upgraded", &next, &present),
     ] {
         eprintln!("\n{story}:");
-        let mut load = Command::new(first);
-        load.args(["load", "workloads/upgrade.toml", "--idle", "1", "--restart-with"]);
-        shell::run(load.args([second, first]).current_dir(shell::root()))?;
+        shell::run(load(first).arg("--restart-with").args([second, first]))?;
     }
     Ok(())
+}
+
+/// An earlier release may refuse a folder that `present` has written, so no edge goes back.
+fn upgrade_from(earlier: &Path, present: &Path) -> Result<()> {
+    eprintln!("\nOld games, while the edges are upgraded:");
+    shell::run(load(earlier).arg("--restart-with").arg(present))?;
+    eprintln!("\nNew games, while the edges are upgraded:");
+    shell::run(load(present).arg("--edge-program").arg(earlier).arg("--restart-with").arg(present))
+}
+
+fn load(program: &Path) -> Command {
+    let mut load = Command::new(program);
+    load.args(["load", "workloads/upgrade.toml", "--idle", "1"]).current_dir(shell::root());
+    load
 }
 
 /// The new text of each file that the next release changes.

@@ -10,8 +10,6 @@ use crate::{ClusterStatus, EdgeReport, EdgeStatus};
 
 /// The ledger whose keepers send webhooks. It is whole only if each has the others' events.
 pub const SENDERS_LEDGER: LedgerId = LedgerId(0);
-/// By how much an event's reported age may be too low, since it is rounded and measured once a second.
-const AGE_SLACK_S: u64 = 3;
 /// After which `status` fails.
 const OVERDUE_S: u64 = 300;
 
@@ -49,7 +47,7 @@ pub struct WebhookStatus {
     pub last_failure: Option<String>,
     /// Why this edge cannot record new events, if that is so.
     pub blocked_by: Option<String>,
-    /// The edges whose whole queue this one has copied. An edge of an earlier release does not say.
+    /// The edges whose whole queue this one has copied.
     #[serde(default)]
     pub copied_from: Option<Vec<u16>>,
     /// The edges that have given a receipt for each event that has waited here for two seconds.
@@ -76,12 +74,7 @@ fn may_lack(sender: &EdgeStatus, holder: u16, queue: &WebhookStatus) -> bool {
         // whether it has lost its queue since.
         _ if queue.copied_to.as_ref().is_some_and(|edges| !edges.contains(&sender.edge)) => true,
         None => true,
-        Some(WebhookStatus { copied_from: Some(edges), .. }) => !edges.contains(&holder),
-        // An earlier release gives only counts. They must agree if an event is older than its process.
-        Some(own) => {
-            own.waiting != queue.waiting
-                && queue.waited_s >= sender.uptime_s.saturating_sub(AGE_SLACK_S)
-        }
+        Some(own) => !own.copied_from.iter().flatten().any(|&edge| edge == holder),
     }
 }
 

@@ -96,6 +96,7 @@ impl Device {
         in_a_child.close(|| Error::Forked);
         let mut state = State::new(app.clone(), folder, token, clock);
         state.core()?;
+        state.copy_set_lengths()?;
         if config.learns_edges {
             state.transact(Commit::WhenThereIsRoom, |_, disk| {
                 network.learn_from(disk);

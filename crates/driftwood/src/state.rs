@@ -131,6 +131,21 @@ impl State {
         self.core().map(drop)
     }
 
+    /// Finishes the migration of an earlier folder. If there is no room for that, the next open tries again.
+    pub(crate) fn copy_set_lengths(&mut self) -> Result<(), Error> {
+        if !Core::has_uncopied_set_lengths(self.store()?) {
+            return Ok(());
+        }
+        let core = self.take_core()?;
+        let copied = self.commit(Commit::Now(Term::Lasting), |disk| core.copy_set_lengths(disk));
+        match copied {
+            Ok(()) | Err(Error::Store(StoreError::Full)) => self.core = Some(core),
+            // The next call loads it again, and mends what is damaged.
+            Err(error) => tracing::debug!(%error, "cannot copy the lengths of the sets"),
+        }
+        Ok(())
+    }
+
     /// Gives back the room that a large download took: the next write may be days away.
     pub(crate) fn trim_disk(&mut self) {
         if let Err(error) = self.scrub_disk() {

@@ -215,12 +215,6 @@ impl Replica {
         publication.is_some_and(|it| it.is_sensitive(tally, key, self.level(tally, key), amount))
     }
 
-    /// Whether a row of the published `view` looks up a key of a day that `calendar` has closed.
-    pub fn looks_up_closed_day(&self, view: RelationId, calendar: crate::Calendar) -> bool {
-        let is_closed = |tally, key: &Key| self.app()[tally].retention.has_closed(key, calendar);
-        self.derived.publications.get(&view).is_some_and(|it| it.looks_up(is_closed))
-    }
-
     /// Finishes everything merged and raised since the last step, and reports it as one update.
     pub fn step(&mut self) -> Step {
         self.derived.pass_on_rises();

@@ -46,8 +46,6 @@ pub struct RelayReply {
     pub has_more: bool,
     /// What is unsettled and was not given, if there is any.
     pub overflow: Option<Overflow>,
-    /// Whether the edge is of a release that takes questions.
-    pub takes_questions: bool,
     /// The answer to the request's question, or nothing.
     pub answer: Bytes,
 }

@@ -10,10 +10,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use driftwood_wire::{
-    Features, Limits,
-    device::{Feature, LeftOut},
-};
+use driftwood_wire::{Limits, device::LeftOut};
 
 use crate::{WireError, wire};
 
@@ -55,10 +52,8 @@ impl Remnant {
     }
 
     /// At an edge: the `reply` without the chunks that have these `names`. It shares the reply's memory,
-    /// and keeps the end of each of its buffers. `features` are the request's.
-    pub fn leave_out(names: &[u8], features: Features, reply: Vec<Bytes>) -> Vec<Bytes> {
-        // A device that names its chunks in some later way is sent the whole reply.
-        let names = if features.has(Feature::ChunksV1) { names } else { &[] };
+    /// and keeps the end of each of its buffers.
+    pub fn leave_out(names: &[u8], reply: Vec<Bytes>) -> Vec<Bytes> {
         let places: BTreeMap<&Name, u32> = names.as_chunks().0.iter().zip(0..).collect();
         let (mut holes, mut sent, mut after_bytes) = (LeftOut::default(), vec![Bytes::new()], 0);
         for buffer in reply {
@@ -134,7 +129,6 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
-    use crate::sdk::features;
 
     #[test]
     fn any_record_arrives_over_a_link_that_always_drops_wherever_it_lies_in_each_reply() {
@@ -150,11 +144,8 @@ mod tests {
             let mut remnant = Remnant::default();
             let has_arrived = (0..1_000_000 / (200_000 - (128 << 10))).any(|_| {
                 let reply = [noise(300), [noise(9000), record.clone()].concat(), noise(300)];
-                let sent = Remnant::leave_out(
-                    &remnant.names(),
-                    features(),
-                    reply.clone().map(Bytes::from).into(),
-                );
+                let sent =
+                    Remnant::leave_out(&remnant.names(), reply.clone().map(Bytes::from).into());
                 let sent = Bytes::from(sent.concat());
                 let start =
                     remnant.fill_in(sent.slice(..sent.len().min(200_000)), u64::MAX).unwrap();
@@ -182,9 +173,8 @@ mod tests {
     fn either_side_may_be_of_a_later_release() {
         let (mut remnant, reply) = (Remnant::default(), Bytes::from(vec![7; CHUNK_BYTES_MAX]));
         remnant.keep(&reply);
-        let send =
-            |features| Remnant::leave_out(&remnant.names(), features, vec![reply.clone()]).concat();
-        let (whole, mut sparse) = (send(Features(1 << 63)), send(features()));
+        let send = |names: &[u8]| Remnant::leave_out(names, vec![reply.clone()]).concat();
+        let (whole, mut sparse) = (send(&[]), send(&remnant.names()));
         assert!(whole.ends_with(&reply) && sparse.len() < reply.len());
         // The list of holes gains a field 15.
         sparse[0] += 2;

@@ -24,12 +24,12 @@ pub struct SdkVersion {
     pub patch: u32,
 }
 
-/// The features of `device.proto` that this release has, as a device and as an edge.
-pub(crate) fn features() -> Features {
+/// The features of `device.proto` that every game and edge has had since `c662031f`. Nothing is done
+/// for a peer that lacks one, so no other code asks for them.
+pub(crate) fn baseline() -> Features {
     Features::from_iter([
         Feature::UpdatesV1,
         Feature::PiecesV1,
-        Feature::PacksV1,
         Feature::PacksV2,
         Feature::RelayV1,
         Feature::ChunksV1,
@@ -38,6 +38,12 @@ pub(crate) fn features() -> Features {
         Feature::SlicesV1,
         Feature::BasisV1,
     ])
+}
+
+/// The features that this release has, as a device and as an edge.
+pub(crate) fn features() -> Features {
+    const LATER: &[Feature] = &[];
+    Features(baseline().0 | Features::from_iter(LATER.iter().copied()).0)
 }
 
 impl Default for Sdk {

@@ -8,7 +8,7 @@ use super::{
     DOCUMENTATION, FAULT_CASES, SCRIPTS_LINTS,
     programs::{CLI, LAB, POSTGRES, SDK, SERVERS, STORIES, TIMED},
 };
-use crate::{earlier, faults, javascript, shell, tools};
+use crate::{faults, javascript, shell, tools};
 
 /// Those tests of a step whose names contain one of `filters`. With no filter, the whole step.
 #[derive(Clone, Copy)]
@@ -29,7 +29,6 @@ enum Need {
     TargetOnDisk,
     VarTmpOnDisk,
     NamespacesAndLoopDevices,
-    History,
 }
 
 const POSTGRESQL: Need = Need::Programs(&[("pg_ctlcluster", "postgresql")]);
@@ -74,7 +73,6 @@ const NEEDS: &[(Tests, Need)] = &[
     (tests(TIMED, &[]), Need::TargetOnDisk),
     (tests(FAULT_CASES, &[]), Need::NamespacesAndLoopDevices),
     (tests(FAULT_CASES, &[]), Need::Programs(faults::PROGRAMS)),
-    (tests(FAULT_CASES, earlier::CASES), Need::History),
 ];
 
 /// What a quick run leaves out, besides the fault cases that take longer than [`QUICK_CASE_S`].
@@ -106,8 +104,6 @@ impl Need {
             Self::NamespacesAndLoopDevices => {
                 faults::check_machine().err().map(|why| Lack::Other(why.to_string()))
             }
-            Self::History => (!earlier::is_in_history())
-                .then(|| Lack::Other("they need a clone with the whole history".into())),
         })
     }
 }

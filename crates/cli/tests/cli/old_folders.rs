@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    fmt::Display,
     fs,
     path::{Path, PathBuf},
 };
@@ -23,7 +24,7 @@ const PHONES: [&str; 2] = ["phone", "new-phone"];
 const LARGE_ADS: std::ops::Range<u64> = 100..172;
 
 /// The folders of `version`, with free ports, and new tokens in place of those that have expired.
-fn unpack(version: u32) -> Site {
+fn unpack(version: impl Display) -> Site {
     let desk = Desk::new(PINECREST);
     desk.shell(&format!(
         "tar -xf '{}/tests/folders/version-{version}.tar.xz'",
@@ -187,7 +188,12 @@ fn folders_of_version_10_count_exactly_with_their_witnesses() {
     count_with_witnesses(10);
 }
 
-fn count_with_witnesses(version: u32) {
+#[test]
+fn folders_of_2c0f1acd_count_exactly_with_their_witnesses() {
+    count_with_witnesses("10-of-2c0f1acd");
+}
+
+fn count_with_witnesses(version: impl Display) {
     let mut site = unpack(version);
     move_witnesses(&site.desk);
     // It is vouched for, so it answers alone.
@@ -233,7 +239,12 @@ fn folders_of_version_10_count_exactly_without_their_witnesses() {
     count_without_witnesses(10);
 }
 
-fn count_without_witnesses(version: u32) {
+#[test]
+fn folders_of_2c0f1acd_count_exactly_without_their_witnesses() {
+    count_without_witnesses("10-of-2c0f1acd");
+}
+
+fn count_without_witnesses(version: impl Display) {
     let mut site = unpack(version);
     fs::remove_dir_all(site.desk.path("witnesses")).unwrap();
     assert_everything_counts_once(&mut site);
@@ -274,7 +285,12 @@ fn a_backup_of_version_10_is_restored() {
     restore_backup(10);
 }
 
-fn restore_backup(version: u32) {
+#[test]
+fn a_backup_of_2c0f1acd_is_restored() {
+    restore_backup("10-of-2c0f1acd");
+}
+
+fn restore_backup(version: impl Display) {
     let mut site = unpack(version);
     fs::remove_dir_all(site.desk.path("driftwood-cluster/data")).unwrap();
     site.desk.run("restore backup --all");

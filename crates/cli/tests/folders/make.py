@@ -5,7 +5,7 @@
     python3 make.py /tmp/old/target/release/driftwood 2
 
 Version 3 was made in the same way by 33c14bf, version 6 by 9cbd458, version 7 by 64657575,
-version 8 by 359c24dc, version 9 by b61d631c, and version 10 by c662031f.
+version 8 by 359c24dc, version 9 by b61d631c, and version 10 by c662031f and, as `10-of-2c0f1acd`, by 2c0f1acd.
 
 `old_folders.rs` checks that each archive has every kind of record.
 

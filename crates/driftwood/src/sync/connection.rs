@@ -180,11 +180,8 @@ impl<'a> Connection<'a> {
     ) -> Result<Response<Body>, Error> {
         loop {
             let response = self.post(token, names, request.encode_with(sending.piece()))?;
-            match response.status() {
-                StatusCode::ACCEPTED => {}
-                // An edge of an earlier release takes no pieces.
-                StatusCode::BAD_REQUEST => return self.post(token, names, request.encode()),
-                _ => return Ok(response),
+            if response.status() != StatusCode::ACCEPTED {
+                return Ok(response);
             }
             let body = response.into_body().with_config().limit(OTHER_BYTES_MAX).read_to_vec();
             let lacking = body.map_err(|cause| self.failed(cause))?.try_into();

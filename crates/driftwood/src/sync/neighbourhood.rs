@@ -24,9 +24,9 @@ impl Neighbourhood {
         disk.get(KEY).and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default()
     }
 
-    /// An edge names the sum of its revision and its restore, but one of an earlier release only the first.
+    /// An edge names the sum of its revision and its restore.
     pub(super) fn is_older_than(&self, named: u64) -> bool {
-        self.revision < named.checked_sub(self.restoration).unwrap_or(named)
+        self.revision < named.saturating_sub(self.restoration)
     }
 
     pub(super) fn save(&self, disk: &mut dyn Storage) {
@@ -39,9 +39,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_later_revision_is_news_whether_or_not_the_edge_adds_its_restore() {
+    fn only_a_later_revision_or_a_later_restore_is_news() {
         let learned = Neighbourhood { revision: 2, restoration: 1000, ..Neighbourhood::default() };
-        assert!([3, 1003, 2000].iter().all(|&named| learned.is_older_than(named)));
-        assert!(![0, 2, 1001, 1002].iter().any(|&named| learned.is_older_than(named)));
+        assert!([1003, 2000].iter().all(|&named| learned.is_older_than(named)));
+        assert!(![0, 3, 1001, 1002].iter().any(|&named| learned.is_older_than(named)));
     }
 }

@@ -113,7 +113,7 @@ pub(super) async fn edges(State(service): Shared) -> Json<EdgeList> {
     retired.drain(..retired.len().saturating_sub(RETIRED_LISTED_MAX));
     serving.shuffle(&mut rand::rng());
     serving.truncate(SERVING_LISTED_MAX);
-    // Apart, since earlier releases leave the restore out of the revision, and the edges may roll back to one.
+    // Games add the two, to compare them with the header `edges-revision`.
     let restoration = charter.restoration;
     Json(EdgeList { revision: charter.revision() - restoration, restoration, serving, retired })
 }
@@ -143,7 +143,7 @@ async fn answer(
         let (charter, keys) = (service.charter.borrow().clone(), &service.issuer_keys);
         saved_under.caller = Pass::earlier_caller(&saved_under.token, &charter, keys);
     }
-    let (wants_lists, features) = (!request.downloads.is_empty(), request.sdk.features);
+    let wants_lists = !request.downloads.is_empty();
     // With packs the reply is small as a rule, and needs no room.
     if wants_lists && !request.takes_packs && !service.inbox.replies().has_room() {
         return Err(Failure::overloaded());
@@ -164,7 +164,7 @@ async fn answer(
         return Ok(Answer::Reply(chunks));
     }
     let names = names.to_vec();
-    spawn_blocking(move || Remnant::leave_out(&names, features, chunks))
+    spawn_blocking(move || Remnant::leave_out(&names, chunks))
         .await
         .map(Answer::Reply)
         .or(Err(Failure::overloaded()))

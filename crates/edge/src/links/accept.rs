@@ -92,7 +92,7 @@ async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Soc
     let Some(certificate) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first) else {
         // Its certificate may be of an earlier CA. What it claims is answered, and changes nothing here.
         let own = links.directory.own_restore();
-        if restore.is_some_and(|it| it.number == own.number)
+        if restore.number == own.number
             && let Some(word) = links.directory.last_word_for(peer)
         {
             stream.write_u8(word).await?;

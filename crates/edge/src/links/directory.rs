@@ -36,8 +36,7 @@ pub(super) struct Peer {
     pub seat: EdgeId,
     pub tenure: u64,
     pub generation: u32,
-    /// An earlier release does not say.
-    pub restore: Option<Restore>,
+    pub restore: Restore,
 }
 
 /// The last restore of the cluster, as one edge knows it.
@@ -100,7 +99,7 @@ impl Directory {
     /// Fails if a restore lies between this edge and `peer`, whose seats and tenures then mean nothing
     /// to each other. Stops this edge if it is the earlier one, unless `peer` may be a thief.
     pub(super) fn check_restore(&self, peer: Peer) -> io::Result<()> {
-        let (own, Some(theirs)) = (self.own_restore(), peer.restore) else { return Ok(()) };
+        let (own, theirs) = (self.own_restore(), peer.restore);
         if theirs.number > own.number && theirs.has_data && self.check(peer).is_ok() {
             self.was_outlived.store(true, Relaxed);
             self.stopping.cancel();

@@ -27,7 +27,7 @@ impl Hello {
         &self,
         directory: &Directory,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> io::Result<(EdgeId, MemberRecord, Option<Restore>)> {
+    ) -> io::Result<(EdgeId, MemberRecord, Restore)> {
         let restore = directory.own_restore();
         let ours = Greeting {
             cluster: self.cluster,
@@ -50,7 +50,10 @@ impl Hello {
             Greeting::decode(&*theirs).map_err(io::Error::other)?;
         require(cluster == self.cluster, "it belongs to another cluster")?;
         let seat = EdgeId(seat.try_into().map_err(io::Error::other)?);
-        let restore = restoration.map(|number| Restore { number, has_data: has_restored_data });
+        // An earlier release names none, so no restore could fence it off.
+        let too_old = "it runs a release of Driftwood from before c662031f; update it";
+        let number = restoration.ok_or_else(|| io::Error::other(too_old))?;
+        let restore = Restore { number, has_data: has_restored_data };
         Ok((seat, MemberRecord { tenure, peer: address, ..MemberRecord::default() }, restore))
     }
 }

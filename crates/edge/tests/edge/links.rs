@@ -72,7 +72,8 @@ fn link(
     stream.read_exact(&mut theirs)?;
     let cluster = Greeting::decode(&*theirs).unwrap().cluster;
     // The first tenure, and no address.
-    let ours = Greeting { cluster, seat: 1, ..Greeting::default() }.encode_to_vec();
+    let ours = Greeting { cluster, seat: 1, restoration: Some(0), ..Greeting::default() };
+    let ours = ours.encode_to_vec();
     let mut hello = [&[head[VERSION], 0, ours.len() as u8], &*ours].concat();
     tamper(&mut hello);
     stream.write_all(&hello)?;
@@ -92,6 +93,20 @@ fn only_an_edge_of_this_cluster_in_its_own_seat_may_link() {
     for field in [VERSION, CLUSTER] {
         link(&cluster, ours, |hello| hello[field] ^= 0x80).unwrap_err();
     }
+}
+
+#[test]
+fn an_edge_from_before_c662031f_may_not_link() {
+    let mut cluster = Cluster::make(PINECREST, 2);
+    cluster.start_edge(0);
+    let without_its_restore = |hello: &mut Vec<u8>| {
+        let greeting = Greeting::decode(&*hello.split_off(3)).unwrap();
+        let greeting = Greeting { restoration: None, ..greeting }.encode_to_vec();
+        hello[2] = greeting.len() as u8;
+        hello.extend(greeting);
+    };
+    link(&cluster, Some(&cluster), |_| ()).unwrap();
+    link(&cluster, Some(&cluster), without_its_restore).unwrap_err();
 }
 
 #[test]

@@ -115,11 +115,6 @@ impl Bounds {
         keys.map(|key| (self.lookup.tally, key))
     }
 
-    /// Whether some derivation looks up a key that `is_sought`.
-    pub fn looks_up(&self, is_sought: impl Fn(RelationId, &Key) -> bool) -> bool {
-        self.needs.iter().any(|(key, _)| is_sought(self.lookup.tally, key))
-    }
-
     /// Whether the holder may answer otherwise for `key` once its `level` has risen by `amount`.
     pub fn is_sensitive(&self, tally: RelationId, key: &Key, level: Level, amount: u64) -> bool {
         let count = Limit::count(level);

@@ -5,12 +5,6 @@
 use crate::{App, Definition, Expr, Function, Plan, RelationId};
 
 impl App {
-    /// Whether `view` uses a looked-up key that may be of a closed day. Such a key is null, but not to
-    /// the first release that had days.
-    pub fn may_read_closed_keys(&self, view: RelationId) -> bool {
-        self.look_alikes(view).contains(&Function::IsWritten)
-    }
-
     /// Each use of either function in `view`, in order, if it reads a tally whose days close.
     pub(super) fn look_alikes(&self, view: RelationId) -> Vec<Function> {
         let mut found = Vec::new();

@@ -121,10 +121,6 @@ impl Publication {
             || self.bounds.iter().any(|bounds| bounds.is_sensitive(tally, key, level, amount))
     }
 
-    pub fn looks_up(&self, is_sought: impl Fn(RelationId, &Key) -> bool) -> bool {
-        self.bounds.iter().any(|bounds| bounds.looks_up(&is_sought))
-    }
-
     /// Takes in a change of one row. Even a shadowed row is derived from, as it may show again. Not so
     /// in a sliced view, where what shadows it may be in another slice.
     pub fn transition(

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use driftwood_protocol::{
-    MemoryStorage, Remnant, Sdk, SyncReply,
+    MemoryStorage, Remnant, SyncReply,
     download::{Fetch, PackSizes, expand_part},
 };
 
@@ -115,7 +115,7 @@ pub fn resumed(input: &[u8]) -> Option<()> {
 
 pub fn resumed_replies() -> Samples {
     let reply = vec!["head".into(), Bytes::from_static(&CUT_REPLY), "end".into()];
-    let sent = Remnant::leave_out(&remnant().names(), Sdk::default().features, reply);
+    let sent = Remnant::leave_out(&remnant().names(), reply);
     named([("two-holes", sent.concat())])
 }
 

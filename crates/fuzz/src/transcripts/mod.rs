@@ -212,7 +212,7 @@ fn serve(cluster: &mut Cluster, link: Link, names: Vec<u8>, request: Bytes) -> E
     let Ok(Response::Synced(mut chunks)) = response else { panic!("a sync got {response:?}") };
     exchange.reply = chunks.concat().into();
     if !exchange.names.is_empty() {
-        chunks = Remnant::leave_out(&exchange.names, exchange.request().sdk.features, chunks);
+        chunks = Remnant::leave_out(&exchange.names, chunks);
     }
     let mut sent = Bytes::from(chunks.concat());
     exchange.is_cut = sent.len() > link.reply_bytes_max;

@@ -273,6 +273,16 @@ impl Device {
         has_compacted
     }
 
+    /// Whether [`Self::copy_set_lengths`] is due, since an earlier release has made its downloads.
+    pub fn has_uncopied_set_lengths(disk: &mut dyn Storage) -> bool {
+        disk.get(&set_lengths::uncopied_key()).is_some()
+    }
+
+    /// Stores the lengths of its sets apart from the downloads, so that damage to those loses none.
+    pub fn copy_set_lengths(&self, disk: &mut dyn Storage) {
+        self.subscriptions.copy_lengths(disk);
+    }
+
     /// What the device has subscribed to.
     pub fn subscribed(&self) -> impl Iterator<Item = RelationId> {
         self.subscriptions.relations()

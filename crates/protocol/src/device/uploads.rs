@@ -26,7 +26,7 @@ pub(super) struct Deliveries {
     due: Vec<Delivery>,
     /// Waiting writes, which are sent only if there is a sign that this edge would take them.
     postponed: Vec<Delivery>,
-    /// The edge has declined some write. So it is not one of those that refuse a whole request instead.
+    /// The edge has declined some write, so it lacks a file that would allow more than the followed one.
     has_declined: bool,
     has_retried: bool,
 }
@@ -162,8 +162,8 @@ impl Device {
         let (mut chosen, mut bytes, mut is_last) = (Vec::new(), 0, true);
         // The token of the chosen writes, once there are any.
         let mut token = None;
-        // An edge of an earlier release fails the whole request for one batch. So until this edge has
-        // declined a write, batches that it may refuse go last, and alone.
+        // The edge may have the game's own file, and fail a whole request for a batch beyond its limits.
+        // So until it has declined a write, what the followed file does not grant goes last, and alone.
         let mut doubtful = None;
         let bytes_max = if is_small { SMALL_UPLOADS_BYTES } else { Updates::BYTES_MAX };
         for delivery in &deliveries.due {

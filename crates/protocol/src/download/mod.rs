@@ -30,7 +30,7 @@ mod wire;
 pub use download_state::{DownloadState, Next};
 pub use format::{Bundle, Field, Item, Part, Piece, expand_part};
 pub(crate) use pack::apply_keystream;
-pub use pack::{Fetch, PACKS_KEPT_BYTES, PackEncoding, PackId, PackSizes};
+pub use pack::{Fetch, PACKS_KEPT_BYTES, PackId, PackSizes};
 pub use publisher::Publisher;
 pub(crate) use request::abridge;
 pub use request::{Cursor, Request};

@@ -16,10 +16,7 @@ use chacha20::{
 };
 use driftwood_flow::RelationId;
 use driftwood_lattice::DotSet;
-use driftwood_wire::{
-    Features, Limits,
-    device::{Feature, PackManifest},
-};
+use driftwood_wire::{Limits, device::PackManifest};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
@@ -37,23 +34,6 @@ pub const PACKS_KEPT_BYTES: u64 = 192 << 20;
 /// The name of a pack. It follows from the content, and cannot be guessed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PackId(pub [u8; 16]);
-
-/// How the parts of a pack are encoded. Each part says so itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum PackEncoding {
-    /// As any other piece: `FEATURE_PACKS_V1`.
-    Pieces,
-    /// With their numbers in columns, deflated: `FEATURE_PACKS_V2`.
-    Columns,
-}
-
-impl PackEncoding {
-    /// The smallest that a device with `features` reads.
-    pub(crate) fn best_for(features: Features) -> Option<Self> {
-        let all = [(Feature::PacksV2, Self::Columns), (Feature::PacksV1, Self::Pieces)];
-        all.into_iter().find_map(|(feature, encoding)| features.has(feature).then_some(encoding))
-    }
-}
 
 /// When an edge makes packs, and how it cuts them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -27,8 +27,6 @@ const GREETING_MS: Millis = 1200;
 const NAMED_RUNS_MAX: usize = 1024;
 /// Of each peer, so many hellos wait for their edits. An older one would make nothing current.
 const AWAITED_MAX: usize = 8;
-/// An edge names all its edits to a peer whose digest has differed for so long: in two hellos running.
-const UNNAMED_MAX_MS: Millis = 2 * ROUND_MS;
 
 /// What the sender of a hello has, and does not know its receiver to have.
 #[derive(Debug)]
@@ -53,8 +51,8 @@ pub(super) struct Currency {
 struct Evidence {
     /// This edge has all that the peer had then.
     as_of: Option<Millis>,
-    /// The same, once these edits have come, and it has so many in all. Oldest first.
-    awaited: VecDeque<(Millis, DotSet, u64)>,
+    /// The same, once these edits have come. Oldest first.
+    awaited: VecDeque<(Millis, DotSet)>,
     quiet_rounds: u32,
     /// When it was last found silent, unless it has been heard since.
     silent_at: Option<Millis>,
@@ -93,12 +91,10 @@ impl Edge {
     /// Takes the evidence in a hello of this era.
     pub(super) fn weigh_hello(&mut self, from: EdgeId, hello: &Hello, now: Millis) {
         self.currency.note_hello(from, hello);
-        let Some(sent_after) = self.links.sent_after(from) else { return };
-        // Earlier releases send no lead, and give the age of a backlog to within a round.
-        let (heard_ago_ms, edits, mut updates_ms) = match &hello.lead {
-            Some(lead) => (lead.heard_ago_ms, lead.edits.clone(), lead.updates_ms),
-            None => (0, None, hello.backlog_age_ms.saturating_add(ROUND_MS)),
+        let Some((sent_after, lead)) = self.links.sent_after(from).zip(hello.lead.as_ref()) else {
+            return;
         };
+        let (heard_ago_ms, mut updates_ms) = (lead.heard_ago_ms, lead.updates_ms);
         if updates_ms > 0
             && hello.totals_digest.is_some()
             && hello.totals_digest == self.reports.digest(from, &mut self.state.tree, now)
@@ -106,16 +102,10 @@ impl Edge {
             updates_ms = 0;
         }
         let has_same_edits = hello.edits_digest == self.state.edits.digest();
-        let (mut edits, mut count) = (has_same_edits.then(DotSet::new).or(edits), 0);
-        if !has_same_edits && hello.lead.is_none() {
-            // Of the edits that this edge lacks, the peer has named all but the latest.
-            let named = self.links.confirmations.edits().find(|&(peer, _)| peer == from);
-            edits = named.map(|(_, dots)| dots.difference(self.state.edits.seen()));
-            (count, updates_ms) = (hello.progress.edits, updates_ms.max(UNNAMED_MAX_MS));
-        }
+        let edits = has_same_edits.then(DotSet::new).or_else(|| lead.edits.clone());
         let as_of = sent_after.saturating_add(heard_ago_ms).min(now).checked_sub(updates_ms);
         let awaited = &mut self.currency.peers.entry(from).or_default().awaited;
-        awaited.extend(as_of.zip(edits).map(|(as_of, edits)| (as_of, edits, count)));
+        awaited.extend(as_of.zip(edits));
         if awaited.len() > AWAITED_MAX {
             awaited.pop_front();
         }
@@ -162,9 +152,7 @@ impl Currency {
     pub fn poll(&mut self, published: &DotSet, now: Millis) -> bool {
         let mut has_caught_up = false;
         for Evidence { as_of, awaited, .. } in self.peers.values_mut() {
-            let last = awaited.iter().rposition(|(_, edits, count)| {
-                *count <= published.len() && published.covers(edits)
-            });
+            let last = awaited.iter().rposition(|(_, edits)| published.covers(edits));
             if let Some(last) = last {
                 has_caught_up |= !is_recent(*as_of, now + SHOW_MS);
                 *as_of = Some(awaited[last].0).max(*as_of);

@@ -77,7 +77,9 @@ pub fn version_by_records(claimed: u32, get: &dyn Fn(&[u8]) -> Option<Vec<u8>>) 
                 && migrate(version, &mut disk).is_ok()
                 && device::has_sound_record(&mut disk)
         };
-        return [claimed].into_iter().chain(STORAGE_VERSIONS.rev()).find(fits).unwrap_or(claimed);
+        // A later version would skip the steps after it.
+        let others = (2..6).rev().chain(STORAGE_VERSIONS.rev());
+        return [claimed].into_iter().chain(others).find(fits).unwrap_or(claimed);
     }
     if matches!(claimed, 4 | 5) || get(&Space::Edge.key(&[])).is_none() {
         return claimed;

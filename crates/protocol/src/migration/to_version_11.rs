@@ -6,4 +6,13 @@ use crate::{OpenError, Storage};
 type Step = fn(&mut dyn Storage) -> Result<(), OpenError>;
 
 /// In the order in which they run.
-pub(super) const STEPS: &[Step] = &[];
+pub(super) const STEPS: &[Step] = &[uncopied_set_lengths];
+
+/// A download from before `c662031f` has the only copy of its sets' lengths, and may be in any earlier
+/// folder. Copying them takes room, which a migration must not, so the device is only told to.
+fn uncopied_set_lengths(disk: &mut dyn Storage) -> Result<(), OpenError> {
+    if disk.get(&crate::storage::Space::Device.key(&[])).is_some() {
+        disk.put(&crate::download::set_lengths::uncopied_key(), &[]);
+    }
+    Ok(())
+}

@@ -22,6 +22,12 @@ pub enum WireError {
         "this is protocol version {0}, not {PROTOCOL_VERSION}; update the game or the edge that has the lower one"
     )]
     Version(u8),
+    /// A request lacks features that every game has had since `c662031f`.
+    #[error("this game's Driftwood is from before c662031f; update the game")]
+    OldGame,
+    /// The same for a reply.
+    #[error("this edge's Driftwood is from before c662031f; update the edge")]
+    OldEdge,
     /// They do not decode.
     #[error("the message is malformed")]
     Malformed,

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use driftwood_flow::{App, Edit, Row, TallyOp, Value};
 use driftwood_lattice::{Lattice, laws};
 use driftwood_protocol::{
-    Caller, Charter, Durability, Refusal, RelayKeys, Request, Response, Stamp, SyncRequest,
-    Versions, Write,
+    Caller, Charter, Durability, Refusal, RelayKeys, Request, Response, Stamp, SyncReply,
+    SyncRequest, Versions, WireError, Write,
     device::{DeviceError, Outcome, Stage},
 };
+use driftwood_wire::{Features, device as proto};
+use prost::Message as _;
 
 use crate::{
     cluster::{APP, Cluster, id},
@@ -575,17 +577,22 @@ fn a_game_goes_on_with_all_that_it_knows_of_a_file_from_a_later_release() {
 }
 
 #[test]
-fn a_game_is_sent_no_encoding_that_it_has_not_announced_and_its_writes_count() {
+fn a_game_or_an_edge_from_before_c662031f_is_told_to_update() {
     let (mut cluster, mut phone) = (Cluster::with_campaigns(), Phone::new("a"));
     phone.subscribe("ads").unwrap();
     phone.show(1, 1);
     let session = phone.device.begin_sync();
     let mut request = phone.device.request(&mut phone.disk, &session).unwrap().request;
-    let caller = Caller::new("a", "phone");
-    assert!(!cluster.sync(0, caller.clone(), &request).pieces[0].is_empty());
-    request.sdk.features = Default::default();
-    let reply = cluster.sync(0, caller, &request);
-    assert!(reply.receipts[0].safe && reply.pieces[0].is_empty() && reply.relay.edits.is_empty());
+    let sync = Request::Sync(Caller::new("a", "phone"), request.clone());
+    let Ok(Response::Synced(chunks)) = cluster.try_ask(0, sync) else { panic!("it is refused") };
+    let mut reply = proto::SyncReply::decode_length_delimited(&chunks[0][1..]).unwrap();
+
+    // Those of `2c0f1acd`.
+    let features = Features(0b11_0001_0011_1110);
+    (request.sdk.features, reply.features) = (features, features.0);
+    assert_eq!(SyncRequest::decode(&request.encode()).err(), Some(WireError::OldGame));
+    let reply = [&chunks[0][..1], &reply.encode_length_delimited_to_vec()].concat();
+    assert_eq!(SyncReply::decode_head(&reply.into()).err(), Some(WireError::OldEdge));
 }
 
 #[test]

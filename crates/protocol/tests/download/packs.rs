@@ -1,10 +1,10 @@
 //! Downloads that come as a pack and a tail.
 
-use std::{collections::BTreeSet, time::Instant};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use driftwood_protocol::download::{
-    DownloadError, Fetch, Item, PackEncoding, PackId, PackSizes, Piece, Progress,
+    DownloadError, Fetch, Item, PackId, PackSizes, Piece, Progress,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -211,7 +211,7 @@ fn of_the_packs_whose_tails_have_grown_only_one_is_made_again_in_a_round() {
     let made_in_a_round = |edge: &mut Edge| {
         edge.publisher.on_round();
         for request in &requests {
-            let answer = edge.publisher.answer_with_pack(request, edge.encoding).concat().into();
+            let answer = edge.publisher.answer_with_pack(request).concat().into();
             assert!(Fetch::parse(&answer).unwrap().is_some());
         }
         edge.publisher.take_packs().len()
@@ -297,23 +297,15 @@ fn columns_save_a_quarter_of_all_but_the_payloads() {
     network.play(72 * EDITS_PER_HOUR);
     network.count_impressions(2000);
     let (edge, request) = (&mut network.edges[0], phone.request());
-    let [pieces, columns] = [PackEncoding::Pieces, PackEncoding::Columns].map(|encoding| {
-        edge.encoding = encoding;
-        let started = Instant::now();
-        let mut fetch = Fetch::parse(&edge.answer_with_pack(&request)).unwrap().unwrap();
-        let (making, mut bytes) = (started.elapsed(), fetch.range().count());
-        while let Some(part) = next_part(&fetch, edge) {
-            let piece = fetch.open(&part).unwrap();
-            let less_payload =
-                |item: Item| bytes -= 200 * usize::from(matches!(item, Item::Value { .. }));
-            Piece::decode(&request, &piece).unwrap().visit(less_payload).unwrap();
-        }
-        let (reading, mut phone) = (started.elapsed() - making, phone.reopened());
-        let trip = Trip::whole(&mut phone, edge);
-        println!("{encoding:?}: {bytes} of {} bytes, {} on disk", trip.bytes(), phone.disk_bytes());
-        println!("made in {making:?}, read in {reading:?}");
-        bytes
-    });
+    let mut fetch = Fetch::parse(&edge.answer_with_pack(&request)).unwrap().unwrap();
+    let (mut columns, mut pieces, mut payloads) = (fetch.range().count(), 0, 0);
+    while let Some(part) = next_part(&fetch, edge) {
+        let piece = fetch.open(&part).unwrap();
+        pieces += piece.len();
+        let note = |item: Item| payloads += 200 * usize::from(matches!(item, Item::Value { .. }));
+        Piece::decode(&request, &piece).unwrap().visit(note).unwrap();
+    }
+    (columns, pieces) = (columns - payloads, pieces - payloads);
     assert!(columns < pieces * 3 / 4);
 }
 

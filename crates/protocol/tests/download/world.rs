@@ -7,7 +7,7 @@ use driftwood_flow::{App, Author, Catalog, Edit, Key, RelationId, Replica, Row, 
 use driftwood_lattice::Level;
 use driftwood_protocol::{
     MemoryStorage,
-    download::{PackEncoding, PackId, PackSizes, Progress, Publisher, Request, Subscriptions},
+    download::{PackId, PackSizes, Progress, Publisher, Request, Subscriptions},
 };
 
 pub fn pinecrest() -> Arc<App> {
@@ -34,7 +34,6 @@ pub struct Edge {
     pub packs: BTreeMap<PackId, Bytes>,
     /// Requests for packs all come within one round.
     pub is_crowded: bool,
-    pub encoding: PackEncoding,
     /// Only an edge that has these keeps its checkpoints.
     pack_sizes: Option<PackSizes>,
     disk: MemoryStorage,
@@ -46,16 +45,7 @@ impl Edge {
             (Replica::new(app.clone()), Publisher::new(app.clone(), run));
         publisher.publish_for_devices();
         let (raised, packs, is_crowded, pack_sizes, disk) = Default::default();
-        Self {
-            replica,
-            publisher,
-            raised,
-            packs,
-            is_crowded,
-            encoding: PackEncoding::Columns,
-            pack_sizes,
-            disk,
-        }
+        Self { replica, publisher, raised, packs, is_crowded, pack_sizes, disk }
     }
 
     pub fn set_pack_sizes(&mut self, sizes: PackSizes) {
@@ -114,7 +104,7 @@ impl Edge {
         if !self.is_crowded {
             self.publisher.on_round();
         }
-        let answer = self.publisher.answer_with_pack(request, self.encoding).concat().into();
+        let answer = self.publisher.answer_with_pack(request).concat().into();
         self.packs.extend(self.publisher.take_packs());
         answer
     }

@@ -33,7 +33,7 @@ impl Device {
         reply: &RelayReply,
     ) {
         let overflow = reply.overflow.as_ref().filter(|it| !carried::dots(disk).covers(&it.dots));
-        self.subscriptions.set_offer(reply.takes_questions.then(|| Offer {
+        self.subscriptions.set_offer(Some(Offer {
             is_covered: reply.coverage == Coverage::Whole,
             key_id: overflow.map(|it| it.key_id),
             version: self.followed_id(),

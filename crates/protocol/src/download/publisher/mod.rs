@@ -27,7 +27,7 @@ use self::{
     packs::{Packer, Packs, Source},
     slices::SliceFeed,
 };
-use super::{PackEncoding, PackId, PackSizes, Request, format::Seen, request::Told};
+use super::{PackId, PackSizes, Request, format::Seen, request::Told};
 use crate::Storage;
 
 /// Answers devices' requests. Feed it only edits that are safe: a device is no copy of one.
@@ -277,7 +277,7 @@ impl Publisher {
     }
 
     /// The same, but a large download is answered with the manifest of a pack, and a tail.
-    pub fn answer_with_pack(&mut self, request: &Request, encoding: PackEncoding) -> Vec<Bytes> {
+    pub fn answer_with_pack(&mut self, request: &Request) -> Vec<Bytes> {
         if self.edited {
             self.step();
         }
@@ -286,8 +286,7 @@ impl Publisher {
         }
         let (feed, packs) = (&self.feeds[&request.relation], self.packs.get_mut(&request.relation));
         let source = Source { feed, run: self.run, replica: &self.replica };
-        let packed =
-            packs.expect("it is published").answer(request, encoding, source, &mut self.packer);
+        let packed = packs.expect("it is published").answer(request, source, &mut self.packer);
         packed.unwrap_or_else(|| self.answer(request))
     }
 

@@ -222,6 +222,15 @@ impl Subscriptions {
         set_lengths::keep(disk, [self.holder.app(), self.followed()], levels);
     }
 
+    /// Keeps the lengths of the sets in every download.
+    pub(crate) fn copy_lengths(&self, disk: &mut dyn Storage) {
+        for subscription in self.each.values() {
+            let levels = subscription.levels(disk, &self.holder);
+            self.keep_lengths(disk, &levels);
+        }
+        disk.delete(&set_lengths::uncopied_key());
+    }
+
     /// The levels of each download that can still be read from a damaged `disk`.
     pub(crate) fn salvage_levels(disk: &mut dyn Storage) -> Vec<Levels> {
         let heads = Archive::list(disk).into_iter().flatten();

@@ -70,6 +70,11 @@ fn longest(disk: &mut dyn Storage, set: RelationId) -> Level {
     record.and_then(|it| require(stored::decode(&it).ok(), "set", disk)).unwrap_or_default()
 }
 
+/// Present while some download may have lengths of which there is no copy.
+pub(crate) fn uncopied_key() -> Vec<u8> {
+    Space::Device.key(&[b"uncopied"])
+}
+
 fn longest_key(set: RelationId) -> Vec<u8> {
     Space::Device.key(&[b"longest", &set.0.to_be_bytes()])
 }

@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 
 use driftwood_lattice::Lattice;
-use driftwood_wire::{Features, device::Feature};
 
 use super::debts::{Account, AccountId, Debts};
 use crate::{
@@ -98,12 +97,9 @@ impl OpenCheck {
         self.is_paced || !matches!(self.verdict, Verdict::Pending(_))
     }
 
-    /// For a device that has these `features`.
-    pub fn verdict(&self, features: Features) -> Verdict {
+    pub fn verdict(&self) -> Verdict {
         match self.verdict {
-            Verdict::Held if self.has_passed_over && features.has(Feature::SlicesV1) => {
-                Verdict::HeldWithinSlices
-            }
+            Verdict::Held if self.has_passed_over => Verdict::HeldWithinSlices,
             verdict => verdict,
         }
     }

@@ -3,9 +3,8 @@
 use std::cell::LazyCell;
 
 use bytes::Bytes;
-use driftwood_flow::{Calendar, Claims};
+use driftwood_flow::Claims;
 use driftwood_lattice::{DotSet, Lattice};
-use driftwood_wire::{Features, device::Feature};
 
 use super::{
     Freshness,
@@ -35,10 +34,7 @@ pub(super) struct OpenSync {
     pub lookups: Vec<Lookup>,
     account: AccountId,
     downloads: Vec<download::Request>,
-    /// The encodings that the device reads.
-    features: Features,
-    /// Absent if the device takes no packs.
-    pack_encoding: Option<download::PackEncoding>,
+    takes_packs: bool,
     relay: RelayRequest,
     relay_account: AccountId,
     /// To the relay's question.
@@ -124,9 +120,6 @@ impl OpenSync {
         let lookups =
             Lookup::start_all(unreflected, uploads, publisher, caller, pace.debts, state, io);
         let mut relay = request.relay;
-        if !request.sdk.features.has(Feature::RelayV1) {
-            relay.room_bytes = 0;
-        }
         let edits = std::mem::take(&mut relay.edits);
         if may_relay(caller, pace.debts, io.now) {
             let price_ms = edits.len().div_ceil(RELAYED_BYTES_PER_MS) as Millis;
@@ -145,9 +138,7 @@ impl OpenSync {
             lookups,
             account: AccountId::of(caller, Account::Writes),
             downloads: request.downloads,
-            features: request.sdk.features,
-            pack_encoding: download::PackEncoding::best_for(request.sdk.features)
-                .filter(|_| request.takes_packs),
+            takes_packs: request.takes_packs,
             relay,
             relay_account: AccountId::of(caller, Account::Relays),
             answer: Bytes::new(),
@@ -189,7 +180,7 @@ impl OpenSync {
         self.downloads.iter().for_each(|download| _ = lacking.merge(&safe.lacking(download)));
         let mut wanted = if carried.covers(&lacking) { lacking.clone() } else { DotSet::new() };
         // A device has no basis for a download whose edits it carries. So those are wanted, though others lack.
-        if wanted != lacking && self.features.has(Feature::BasisV1) {
+        if wanted != lacking {
             let each = self.downloads.iter().map(|download| safe.lacking(download));
             each.filter(|dots| carried.covers(dots)).for_each(|dots| _ = wanted.merge(&dots));
         }
@@ -235,10 +226,10 @@ impl OpenSync {
             settled.merge(&edits.unsettled.settled_files(carried));
         }
         let (safe, restoration) = (edits.safe.catalog().seen(), amendments.charter.restoration);
-        let gathers = is_served && *room_bytes > 0 && self.features.has(Feature::BasisV1);
+        let gathers = is_served && *room_bytes > 0;
         let overflow = gathers.then(|| edits.unsettled.overflow(safe, restoration, io)).flatten();
-        let (answer, takes_questions) = (self.answer.clone(), true);
-        RelayReply { coverage, settled, edits: given, has_more, overflow, takes_questions, answer }
+        let answer = self.answer.clone();
+        RelayReply { coverage, settled, edits: given, has_more, overflow, answer }
     }
 
     /// Works out the answer to the device's question, unless its subject owes too much.
@@ -291,7 +282,7 @@ impl OpenSync {
             restoration: state.amendments.charter.restoration,
             sealed: state.ledgers.sealed(),
             epoch: state.roll_call.epoch(),
-            verdict: self.check.as_ref().filter(|_| has_lists).map(|it| it.verdict(self.features)),
+            verdict: self.check.as_ref().filter(|_| has_lists).map(OpenCheck::verdict),
             catching_up: !has_lists,
             relay,
             may_be_stale,
@@ -310,24 +301,19 @@ impl OpenSync {
         // The device's later file may have the same edition, with limits that these bounds do not suit.
         reply.may_be_stale |=
             lacks_file && downloads.clone().any(|it| app.has_stacked_gates(it.relation));
-        reply.may_be_stale |= has_lists && self.misreads_closed_keys(state);
         let takes_removals = self.relay.takes_part();
         let answer = |download: &download::Request| {
             let safe = &mut state.edits.safe;
             let is_sliced = app.is_sliced(download.relation);
-            let is_served = self.features.has(Feature::PiecesV1)
-                && (!is_sliced || self.features.has(Feature::SlicesV1))
-                && app.get(download.relation).is_some()
+            let is_served = app.get(download.relation).is_some()
                 && app.may_read(&self.role, download.relation)
                 && !wants_edits
                 && (takes_removals || !safe.has_diverged(download));
             let piece = match app.has_edition(download.edition()) {
                 _ if !is_served => return Vec::new(),
                 true if is_sliced => safe.answer_slice(download, &self.claims, is_ahead),
-                true => match self.pack_encoding {
-                    Some(encoding) => safe.answer_with_pack(download, encoding),
-                    None => safe.answer(download),
-                },
+                true if self.takes_packs => safe.answer_with_pack(download),
+                true => safe.answer(download),
                 false if lacks_file && takes_removals => match is_sliced {
                     true => safe.answer_slice(download, &self.claims, is_ahead),
                     false => safe.answer_in_other_edition(download),
@@ -342,18 +328,6 @@ impl OpenSync {
         let pieces = downloads.map(answer).collect();
         reply.lacks_own_updates |= has_lists && self.has_uncounted_news(state, io);
         reply.encode(pieces)
-    }
-
-    /// Whether the device's library may list other rows than this edge, since a day has closed.
-    fn misreads_closed_keys(&self, State { edits, amendments, .. }: &State) -> bool {
-        let (app, date) = (&amendments.safe_version.app, amendments.charter.date);
-        let calendar = Calendar { today: date, agreed: date };
-        !self.features.has(Feature::ClosedKeysV1)
-            && self.downloads.iter().map(|it| it.relation).any(|view| {
-                app.may_read_closed_keys(view)
-                    && app.may_read(&self.role, view)
-                    && edits.safe.replica().looks_up_closed_day(view, calendar)
-            })
     }
 
     /// Whether its lists may change once they show the device's own updates, of all its writers together.

@@ -28,9 +28,12 @@ pub(crate) fn decode_delimited<M: Bounded>(
     Ok((message.ok_or(WireError::Malformed)?, bytes))
 }
 
-/// Refuses a message that needs a feature which this release lacks.
-fn check_required(features: u64) -> Result<(), WireError> {
-    if features & !sdk::features().0 == 0 { Ok(()) } else { Err(WireError::Unknown) }
+/// Refuses a message that needs a feature which this release lacks, or whose sender is `too_old`.
+fn check_features(features: u64, required: u64, too_old: WireError) -> Result<(), WireError> {
+    if sdk::baseline().0 & !features != 0 {
+        return Err(too_old);
+    }
+    if required & !sdk::features().0 == 0 { Ok(()) } else { Err(WireError::Unknown) }
 }
 
 impl Wire for Epoch {

@@ -4,9 +4,9 @@
 
 use bytes::Bytes;
 use driftwood_flow::RelationId;
-use driftwood_wire::{Features, Limits, common, device as proto};
+use driftwood_wire::{Limits, common, device as proto};
 
-use super::check_required;
+use super::check_features;
 use crate::{
     Coverage, Declined, Epoch, Home, InDoubt, LedgerId, Overflow, PROTOCOL_VERSION, Receipt,
     RelayReply, SqlFile, Standing, SyncReply, Verdict, sdk,
@@ -87,7 +87,7 @@ impl SyncReply {
 
     /// `bulk` is what follows the message.
     fn from_proto(proto: proto::SyncReply, mut bulk: Bytes) -> Result<Self, WireError> {
-        check_required(proto.required_features)?;
+        check_features(proto.features, proto.required_features, WireError::OldEdge)?;
         let take = |&bytes: &u64| bulk.split_to(bytes.min(bulk.len() as u64) as usize);
         let pieces = proto.piece_bytes.iter().map(take).collect();
         // An accessor gives `Unspecified` for a value that it does not know.
@@ -109,11 +109,7 @@ impl SyncReply {
             epoch: Epoch(proto.epoch),
             verdict,
             catching_up: proto.catching_up,
-            relay: RelayReply {
-                edits: bulk,
-                takes_questions: Features(proto.features).has(proto::Feature::BasisV1),
-                ..Wire::from_wire(proto.relay.unwrap_or_default())?
-            },
+            relay: RelayReply { edits: bulk, ..Wire::from_wire(proto.relay.unwrap_or_default())? },
             suspended: proto.suspended.map(RelationId),
             agreed_date: Wire::from_wire(proto.agreed_date)?,
             is_date_confirmed: proto.is_date_confirmed,
@@ -267,7 +263,8 @@ mod tests {
 
     /// With a field from a later release after the others.
     fn decode(proto: &proto::SyncReply) -> Result<SyncReply, WireError> {
-        let mut message = proto.encode_to_vec();
+        let features = proto.features | sdk::baseline().0;
+        let mut message = proto::SyncReply { features, ..proto.clone() }.encode_to_vec();
         prost::encoding::string::encode(999, &"later".to_owned(), &mut message);
         SyncReply::decode(&[vec![PROTOCOL_VERSION, message.len() as u8], message].concat().into())
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftwood_wire::{Features, Limits, device as proto};
 use prost::Message;
 
-use super::check_required;
+use super::check_features;
 use crate::{
     Check, Claims, LedgerId, PROTOCOL_VERSION, RelayRequest, SafePrefix, SavedUnder, Sdk,
     SdkVersion, SyncRequest, Unreflected, Upload,
@@ -92,7 +92,7 @@ impl Wire for SyncRequest {
     }
 
     fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
-        check_required(proto.required_features)?;
+        check_features(proto.features, proto.required_features, WireError::OldGame)?;
         let proto::SdkVersion { major, minor, patch } = proto.sdk_version.unwrap_or_default();
         let (version, features) = (SdkVersion { major, minor, patch }, Features(proto.features));
         let relay = proto.relay.map(|relay| match proto.downloads.is_empty() {

@@ -6,10 +6,7 @@ use driftwood_protocol::{
     Cell, Check, Claims, LedgerId, Request, Response, SafePrefix, SyncReply, SyncRequest,
     Unreflected, Update, Updates, Verdict, download::Fetch,
 };
-use driftwood_wire::{
-    Features,
-    device::{self as proto, Feature},
-};
+use driftwood_wire::device::{self as proto};
 use prost::Message;
 
 use super::{Player, WHOLE, contains, delete, launch, payload, set_cap, target};
@@ -108,9 +105,6 @@ fn a_request_for_the_whole_view_or_for_another_slice_gets_an_empty_piece() {
     let replies = [
         player.forge(&mut cluster, |it| it.downloads = of_go),
         player.forge(&mut cluster, |it| it.downloads[0].slice = None),
-        player.forge(&mut cluster, |it| {
-            it.features = Features(it.features).without(Feature::SlicesV1).0
-        }),
     ];
     replies.iter().for_each(|reply| assert_eq!(reply.pieces, [Bytes::new()]));
 }

@@ -60,8 +60,7 @@ impl Packs {
         packer.allowance_bytes = packer.allowance_bytes.checked_sub(size as u64)?;
 
         let records = sorted_by_group(&records, STEPS.into(), usize::from);
-        let (mut bytes, mut parts) =
-            parts::write(feed, &records, kind.encoding, packer.sizes.part_bytes)?;
+        let (mut bytes, mut parts) = parts::write(feed, &records, packer.sizes.part_bytes)?;
         // The run is random, and the content has random actors, so only who has both knows the key.
         let mut hasher = blake3::Hasher::new_derive_key("Driftwood 2027-01-01 key of a pack");
         let key = *hasher.update(&run.to_le_bytes()).update(&bytes).finalize().as_bytes();

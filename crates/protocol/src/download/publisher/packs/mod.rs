@@ -24,7 +24,7 @@ use driftwood_lattice::{DotSet, Lattice};
 use self::tail::Tail;
 use super::{answer, checkpoints::Checkpoints, feed::Feed};
 use crate::download::{
-    PACKS_KEPT_BYTES, PackEncoding, PackId, PackSizes, Request, pack::Manifest, request::Resume,
+    PACKS_KEPT_BYTES, PackId, PackSizes, Request, pack::Manifest, request::Resume,
 };
 
 /// A pack is made again when its tail is larger than its own size divided by this.
@@ -77,7 +77,6 @@ struct Unsuitable {
 /// Which of the devices at a checkpoint a pack is for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Kind {
-    encoding: PackEncoding,
     /// It leaves out the old values that have come back, for devices with [spares](crate::download::spares).
     is_lean: bool,
 }
@@ -159,13 +158,11 @@ impl Packs {
     pub fn answer(
         &mut self,
         request: &Request,
-        encoding: PackEncoding,
         source: Source,
         packer: &mut Packer,
     ) -> Option<Vec<Bytes>> {
         let least_bytes = packer.sizes.least_bytes;
-        let mut answer =
-            |is_lean| self.answer_with(Kind { encoding, is_lean }, request, source, packer);
+        let mut answer = |is_lean| self.answer_with(Kind { is_lean }, request, source, packer);
         let has_spares = request.spare_bytes as usize > least_bytes;
         has_spares.then(|| answer(true)).flatten().or_else(|| answer(false))
     }

@@ -13,12 +13,7 @@
 //!
 //! Cost: nothing while three keepers fold. Then all the marks, and the totals that have risen, once a round at most.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
-
-use driftwood_wire::edge::Feature;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::{given_up::MarksMessage, pact::Pact};
 use crate::{
@@ -28,7 +23,7 @@ use crate::{
     edge::{
         Io,
         ledger::{
-            FoldedAnswer, FoldedAsk, Ledgers, Offered,
+            FoldedAnswer, FoldedAsk, Ledgers,
             book::{Book, CHECKPOINT_MS, marks::Marks, pending_log::PendingLog},
             loss::past::Past,
         },
@@ -46,8 +41,6 @@ const DISKS: usize = Layout::KEEPERS as usize;
 const MARKS_PER_MS: usize = 10;
 /// And one for so many totals, up to a keeper's pause between checkpoints. The holder stores them all each time.
 const TOTALS_PER_MS: usize = 25;
-/// How many of the partner's answers are remembered. One that is forgotten is asked for again.
-const PARTNERS_MAX: usize = 1 << 14;
 
 /// A keeper's side of the copying. All but its totals are forgotten at a start, and the book is then bare.
 #[derive(Default)]
@@ -70,8 +63,6 @@ pub(in crate::edge::ledger) struct ThirdCopy {
     offered: BTreeMap<EdgeId, FoldedAnswer>,
     /// The folded totals when the book was last not bare. They may leave the edge though it is bare now.
     pub durable_totals: Vector<u64>,
-    /// The batches that the partner's copy has, of those that a carrier of release 0.1.0 still holds.
-    copied_by_partner: BTreeSet<BatchId>,
 }
 
 struct Sent {
@@ -107,13 +98,6 @@ impl ThirdCopy {
     pub fn forget(&mut self, closed: &ClosedSlots) {
         closed.clear(&mut self.durable_totals);
         self.kept.iter_mut().chain(&mut self.sent).for_each(|it| closed.clear(&mut it.totals));
-    }
-
-    pub fn note_copied_by_partner(&mut self, id: BatchId) {
-        if self.copied_by_partner.len() == PARTNERS_MAX {
-            self.copied_by_partner.clear();
-        }
-        self.copied_by_partner.insert(id);
     }
 
     /// Totals behind `barrier`, or any later one, may count a folded update that has no third disk.
@@ -202,24 +186,6 @@ impl Ledgers {
         keepers < DISKS && keepers + self.outsiders(ledger, io).len() >= DISKS
     }
 
-    /// Whether the copies of both partners have a batch. If it cannot tell yet, it asks.
-    ///
-    /// A carrier asks both itself, but one of release 0.1.0 goes by one keeper's word.
-    pub(in crate::edge::ledger) fn is_copied_by_both(&mut self, id: BatchId, io: &Io) -> bool {
-        let Some(book) = self.books.get_mut(&id.ledger).filter(|it| it.has_copied(id)) else {
-            return false;
-        };
-        let makes_copies = |it: &EdgeId| {
-            !book.behind.contains(it) && io.links.has_feature(*it, Feature::BookCopies)
-        };
-        let Some(partner) = book.mates.iter().copied().find(makes_copies) else { return true };
-        let is_copied = book.third_copy.copied_by_partner.remove(&id);
-        if !is_copied {
-            self.offers.entry(partner).or_default().push(Offered::Id(id));
-        }
-        is_copied
-    }
-
     /// Sends the copies that are due.
     pub(in crate::edge::ledger) fn send_copies(&mut self, tree: &mut Tree, io: &mut Io) {
         let mut short = Vec::new();
@@ -229,7 +195,6 @@ impl Ledgers {
             } else {
                 let copy = &mut book.third_copy;
                 (copy.kept, copy.sent, copy.bare_from) = (None, None, None);
-                copy.copied_by_partner.clear();
             }
         }
         short.into_iter().for_each(|ledger| self.send_copy(ledger, tree, io));
@@ -249,9 +214,7 @@ impl Ledgers {
             }
         }
         copy.sent.take().inspect(|lost| copy.note_failure(lost));
-        edges.retain(|it| {
-            io.links.has_feature(*it, Feature::BookCopies) && !copy.diverged.contains(it)
-        });
+        edges.retain(|it| !copy.diverged.contains(it));
         // A wiped keeper hears its members. And both partners rank them alike, so their copies meet.
         let holder = edges.into_iter().min_by_key(|edge| {
             let is_near = self.layout.share_domain(self.me, *edge);
@@ -299,14 +262,11 @@ impl Ledgers {
         io.send(holder.0, Message::Marks(ledger, MarksMessage::Copy(answer.into())));
     }
 
-    /// Whether some outsider is in reach, and none can take a copy: each is of an earlier release, or has
-    /// a book from lost disks. Totals would then wait for good.
+    /// Whether some outsider is in reach, and none can take a copy: each has a book from lost disks.
+    /// Totals would then wait for good.
     pub(in crate::edge::ledger) fn cannot_copy(&self, book: &Book, io: &Io) -> bool {
         let edges = self.outsiders(book.id, io);
-        let is_unfit = |it: &EdgeId| {
-            !io.links.has_feature(*it, Feature::BookCopies) || book.third_copy.diverged.contains(it)
-        };
-        !edges.is_empty() && edges.iter().all(is_unfit)
+        !edges.is_empty() && edges.iter().all(|it| book.third_copy.diverged.contains(it))
     }
 
     /// Keeps a keeper's copy in place of the one on this disk, if it covers that.

@@ -4,7 +4,6 @@
 //! for the disk.
 
 use bytes::Bytes;
-use driftwood_wire::edge::Feature;
 
 use super::retry_queue::RetryKind;
 use crate::{
@@ -203,9 +202,6 @@ impl Ledgers {
         self.note_copy(id, tree, io.disk);
         // A carrier may be the third disk of what fewer than three keepers have folded.
         let is_carrier = !self.is_keeper(from, id.ledger) && !self.layout.is_retired(from);
-        let knows_copies = io.links.has_feature(from, Feature::BookCopies);
-        let is_released =
-            is_carrier && !knows_copies && is_folded && self.is_copied_by_both(id, io);
         let book = self.books.get(&id.ledger);
         let short = book.filter(|it| is_carrier && it.is_short() && !self.cannot_copy(it, io));
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
@@ -222,8 +218,8 @@ impl Ledgers {
             id,
             on_disk,
             standing,
-            folded: if is_released { id.run() } else { folded },
-            is_copied: knows_copies && is_folded && book.is_some_and(|it| it.has_copied(id)),
+            folded,
+            is_copied: is_folded && book.is_some_and(|it| it.has_copied(id)),
             is_evidence,
             admissions: self.admissions(from, id, is_evidence),
             is_destroyed,
@@ -366,9 +362,6 @@ impl Ledgers {
         let Some(book) = self.books.get_mut(&id.ledger).filter(|b| b.mates.contains(&mate)) else {
             return;
         };
-        if holding.is_copied && self.pending.get(id).is_none() {
-            book.third_copy.note_copied_by_partner(id);
-        }
         // A mate folds only what this keeper has counted, so this disk has gone back unnoticed.
         if !book.has_counted(id.writer, folded) && book.awaited.insert(mate) {
             io.note("ledgers_found_behind");
