@@ -46,7 +46,11 @@ fn unpack(version: impl Display) -> Site {
 
 /// A witness is named for its folder's path, which follows its id in the file.
 fn move_witnesses(desk: &Desk) {
-    for (path, contents) in files(&desk.path("witnesses")) {
+    // An edge keeps its rules there too.
+    let is_witness = |path: &Path| path.extension().is_some_and(|it| it == "witness");
+    for (path, contents) in
+        files(&desk.path("witnesses")).into_iter().filter(|it| is_witness(&it.0))
+    {
         let (id, old_path) = contents.split_at(16);
         // The folders were made in one below /tmp.
         let below = PathBuf::from_iter(Path::new(str::from_utf8(old_path).unwrap()).iter().skip(3));
