@@ -10,8 +10,8 @@ use std::{
 };
 
 use driftwood_client::Profile;
-use driftwood_testkit::PATIENCE;
 pub use driftwood_testkit::eventually;
+use driftwood_testkit::{PATIENCE, until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value as Json;
 use tempfile::TempDir;
@@ -74,16 +74,23 @@ impl Desk {
         command
     }
 
-    /// What the command printed, as an error if it failed.
+    /// What the command printed, as an error if it failed. A read waits until its edge is current.
+    #[track_caller]
     pub fn feed(&self, line: &str, input: &str) -> Result<String, String> {
+        let is_settled = |said: &Result<String, String>| {
+            !said.as_ref().is_ok_and(|text| text.contains(NOT_CURRENT))
+        };
+        let first = self.feed_once(line, input);
+        if is_settled(&first) { first } else { until(|| self.feed_once(line, input), is_settled) }
+    }
+
+    fn feed_once(&self, line: &str, input: &str) -> Result<String, String> {
         let mut child = self.command(line).stderr(Stdio::piped()).spawn().unwrap();
         // A command that fails may not read it all.
         _ = child.stdin.take().unwrap().write_all(input.as_bytes());
         let output = child.wait_with_output().unwrap();
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(!text.contains("panicked"), "{text}");
-        // Whether a new edge has heard from the others yet is a matter of timing.
-        let text = text.replace(NOT_CURRENT, "");
         if output.status.success() { Ok(text) } else { Err(text) }
     }
 

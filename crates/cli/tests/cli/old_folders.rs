@@ -202,7 +202,9 @@ fn count_with_witnesses(version: impl Display) {
     move_witnesses(&site.desk);
     // It is vouched for, so it answers alone.
     site.start([0]);
-    assert_eq!(column(&site.desk, "read impressions --at 0", "count"), [105, 20, 7, 9]);
+    let page: Json = site.desk.shell("driftwood read impressions --at 0 --json").parse().unwrap();
+    let counts = page["rows"].as_array().unwrap().iter().map(|row| row["count"].as_u64().unwrap());
+    assert_eq!(Vec::from_iter(counts), [105, 20, 7, 9]);
     site.kill(0);
     assert_everything_counts_once(&mut site);
     assert_eq!(site.desk.json("device phone status")["writers"], 1);

@@ -78,7 +78,7 @@ fn rows_written_in_bulk_are_read_back_line_for_line_and_page_by_page() {
     assert_eq!((&reply["written"], &reply["state"]), (&json!(12_345), &json!("safe")));
     let token = reply["token"].as_str().unwrap();
     assert!(
-        desk.run(&format!("read contracts --all --json --at 2 --read-token {token}"))
+        desk.shell(&format!("driftwood read contracts --all --json --at 2 --read-token {token}"))
             == contracts(12_345)
     );
 
