@@ -9,9 +9,10 @@ use crate::{
     tools,
 };
 
-/// What cargo is told, to build what the cases run.
+/// What cargo is told, to build what the cases run, and no more: each program is linked at length.
 pub const BUILD: &str = "build --release --package driftwood-cli --package driftwood-lab \
-                         --package driftwood-sdk --package driftwood-sdk-bundle";
+                         --package driftwood-sdk --package driftwood-sdk-bundle \
+                         --lib --bin driftwood --bin driftwood-lab --bin bundle";
 
 /// Each program that the cases run, and the Debian package that has it.
 pub const PROGRAMS: &[(&str, &str)] = &[

@@ -220,9 +220,9 @@ fn lints() -> Result<Vec<Vec<(&'static str, Command)>>> {
     Ok(vec![
         vec![
             ("format", lint("fmt --all --check")),
-            ("lints", lint("clippy --workspace --all-targets -- -D warnings")),
+            ("lints", lint("clippy --profile chores --workspace --all-targets -- -D warnings")),
             // Libraries only: the `driftwood` command and library would write to the same folder.
-            (DOCUMENTATION, lint("doc --workspace --lib --no-deps")),
+            (DOCUMENTATION, lint("doc --profile chores --workspace --lib --no-deps")),
         ],
         vec![("planted bugs' types", xtask(&["mutants", "--check"])?)],
     ])
