@@ -93,6 +93,9 @@ impl State {
         commit: Commit,
         call: impl FnOnce(&mut Core, &mut dyn Storage) -> Result<T, DeviceError>,
     ) -> Result<T, Error> {
+        if self.store.as_ref().is_some_and(Store::has_lost_only_log) {
+            (self.core, self.store) = (None, None);
+        }
         let mut core = self.take_core()?;
         let resets = core.resets();
         let now = days::unix_s(&self.clock);

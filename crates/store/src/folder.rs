@@ -5,7 +5,8 @@ use std::{fs, io};
 
 /// Creates the folder if need be, with this Unix mode, and returns its canonical path.
 pub(crate) fn create(folder: &Path, _mode: u32) -> io::Result<PathBuf> {
-    let missing = folder.ancestors().take_while(|path| !path.exists()).count();
+    // The last ancestor of a relative name is the empty path, which never exists.
+    let missing = std::path::absolute(folder)?.ancestors().take_while(|it| !it.exists()).count();
     let mut builder = fs::DirBuilder::new();
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, _mode);

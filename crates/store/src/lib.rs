@@ -7,6 +7,7 @@ mod database;
 mod error;
 mod folder;
 mod held;
+mod in_place;
 mod lock;
 mod log;
 mod manifest;
@@ -24,6 +25,7 @@ mod witness;
 
 pub use error::StoreError;
 pub use held::Held;
+pub use in_place::InPlace;
 pub use log::intact_log_bytes;
 pub use redo::Replay;
 pub use salvage::Wreck;

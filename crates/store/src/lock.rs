@@ -1,6 +1,12 @@
 //! A file that only one store may have open. The lock ends with the process, however that ends.
+//!
+//! These locks belong to an open file. SQLite's belong to the process, so they do not keep out another
+//! SQLite in it, and they end when anything in it closes the database's file.
 
-use std::collections::BTreeSet;
+#![allow(unsafe_code)]
+
+use std::collections::BTreeMap;
+use std::ffi::c_int;
 use std::fs::{File, TryLockError};
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
@@ -14,10 +20,12 @@ use crate::StoreError;
 /// An open file, exclusively locked.
 pub(crate) struct LockedFile(pub(crate) File, PathBuf);
 
-/// The files that this process has locked, or that its parent had when it forked. A child inherits what
-/// SQLite knew of the parent's database, so it must not open that even after the parent has closed it.
-fn locked() -> MutexGuard<'static, BTreeSet<PathBuf>> {
-    static LOCKED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+/// The files that this process has locked, each with its descriptor. Those without one its parent had when
+/// it forked. A child inherits what SQLite knew of the parent's database, so it must not open that even
+/// after the parent has closed it.
+static LOCKED: Mutex<BTreeMap<PathBuf, Option<c_int>>> = Mutex::new(BTreeMap::new());
+
+fn locked() -> MutexGuard<'static, BTreeMap<PathBuf, Option<c_int>>> {
     LOCKED.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -34,13 +42,20 @@ impl LockedFile {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
         let file = file.map_err(StoreError::at(path))?;
         match try_lock(&file) {
-            Ok(()) => {
-                let is_new = locked().insert(path.into());
-                Ok(is_new.then(|| Self(file, path.into())))
-            }
+            Ok(()) => Ok(Self::register(file, path)),
             Err(TryLockError::WouldBlock) => Ok(None),
             Err(TryLockError::Error(cause)) => Err(StoreError::at(path)(cause)),
         }
+    }
+
+    /// `None` if this process, or its parent, has the file already.
+    fn register(file: File, path: &Path) -> Option<Self> {
+        let mut locked = locked();
+        let is_new = !locked.contains_key(path);
+        is_new.then(|| {
+            locked.insert(path.into(), withhold_from_children(&file));
+            Self(file, path.into())
+        })
     }
 }
 
@@ -55,9 +70,80 @@ impl Deref for LockedFile {
 impl Drop for LockedFile {
     fn drop(&mut self) {
         locked().remove(&self.1);
-        // Closing is not enough: a child that another thread has just forked shares the lock.
+        // Closing is not enough: a child that another thread has just spawned shares the lock.
         #[cfg(unix)]
         let _ = flock(&self.0, FlockOperation::Unlock);
+    }
+}
+
+/// Has a forked child let go of `file`. A worker that outlives a killed application would keep it locked.
+#[cfg(unix)]
+fn withhold_from_children(file: &File) -> Option<c_int> {
+    extern "C" fn in_the_child() {
+        // To wait for a thread that the child lacks would be to wait for ever.
+        let Ok(mut locked) = LOCKED.try_lock() else { return };
+        for descriptor in locked.values_mut().filter_map(Option::take) {
+            // SAFETY: these calls are allowed after a fork. The descriptor stays open, so its `File` is valid.
+            unsafe {
+                let nothing = libc::open(c"/dev/null".as_ptr(), libc::O_RDONLY);
+                libc::dup2(nothing, descriptor);
+                libc::fcntl(descriptor, libc::F_SETFD, libc::FD_CLOEXEC);
+                libc::close(nothing);
+            }
+        }
+    }
+    static REGISTERED: std::sync::Once = std::sync::Once::new();
+    // SAFETY: the handler neither waits nor allocates.
+    REGISTERED.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(in_the_child)) });
+    Some(std::os::fd::AsRawFd::as_raw_fd(file))
+}
+
+#[cfg(not(unix))]
+fn withhold_from_children(_: &File) -> Option<c_int> {
+    None
+}
+
+/// Keeps every other SQLite out of a database, on Linux and Android. One that got in would take itself
+/// for the last user, and delete the log. To close the file would release our own SQLite's lock, so this
+/// must outlive the connection.
+pub(crate) struct SqliteGuard(LockedFile);
+
+impl SqliteGuard {
+    pub(crate) fn new(database: &Path) -> Result<Self, StoreError> {
+        let file = File::options().write(true).open(database).map_err(StoreError::at(database))?;
+        let file = LockedFile::register(file, database);
+        let guard = Self(file.ok_or_else(|| StoreError::Locked(database.into()))?);
+        guard.set(true);
+        Ok(guard)
+    }
+
+    /// A reader must first lock the "pending" byte, which `unix-excl` never does. See
+    /// <https://sqlite.org/lockingv3.html>. Where this fails, a commit still notices that the log has gone.
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    fn set(&self, is_locked: bool) {
+        #[cfg(target_os = "linux")]
+        use libc::flock as Range;
+        #[cfg(target_os = "android")]
+        use libc::flock64 as Range;
+
+        // SAFETY: zeros are a valid range, and the call only reads it.
+        unsafe {
+            let mut range: Range = std::mem::zeroed();
+            range.l_type = if is_locked { libc::F_WRLCK } else { libc::F_UNLCK } as _;
+            (range.l_start, range.l_len) = (0x4000_0000, 1);
+            libc::fcntl(std::os::fd::AsRawFd::as_raw_fd(&*self.0), libc::F_OFD_SETLK, &range);
+        }
+    }
+
+    #[cfg(not(any(target_os = "linux", target_os = "android")))]
+    fn set(&self, _: bool) {
+        _ = &self.0;
+    }
+}
+
+impl Drop for SqliteGuard {
+    fn drop(&mut self) {
+        self.set(false);
     }
 }
 

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Held, StoreError, folder};
+use crate::{Held, InPlace, StoreError, folder};
 
 pub(crate) const FILE_NAME: &str = "driftwood.redo";
 
@@ -47,7 +47,7 @@ type Slice<'a> = &'a serde_bytes::Bytes;
 /// The file, and where its next record goes.
 pub(crate) struct RedoLog {
     folder: PathBuf,
-    file: Option<File>,
+    file: Option<(File, InPlace)>,
     file_bytes: usize,
     end: usize,
     /// `None` while the log may not be used: after a write has failed, or before the database's first commit.
@@ -88,6 +88,7 @@ impl RedoLog {
         }
         let replay = base.map(|base| Replay::read(&bytes, base, ids)).unwrap_or_default();
         let (folder, end) = (folder.into(), replay.end);
+        let file = file.map(|file| InPlace::files([&path]).map(|it| (file, it))).transpose()?;
         let file_bytes = marked_bytes(&bytes).max(end);
         Ok((Self { folder, file, file_bytes, end, base, record: Vec::new() }, replay))
     }
@@ -99,7 +100,7 @@ impl RedoLog {
         Some(u128::from_le_bytes(*start.last_chunk()?)).filter(|&base| base != 0)
     }
 
-    /// Makes `writes` durable as the commit `id`. Says whether there was room for them.
+    /// Makes `writes` durable as the commit `id`. If it says that it has not, the database must take them.
     /// It calls `declare` once the file is on disk, and before the record is.
     pub(crate) fn append(
         &mut self,
@@ -123,6 +124,11 @@ impl RedoLog {
             _ = self.write(self.end, &[0; BLOCK_BYTES]);
             return Err(StoreError::at(path)(error));
         }
+        if self.file.take_if(|(_, place)| place.check().is_err()).is_some() {
+            // No start would find the records. The database takes them all over, and a new file begins.
+            self.file_bytes = 0;
+            return Ok(false);
+        }
         (self.base, self.end, self.record) = (Some(base), end, record);
         Ok(true)
     }
@@ -139,12 +145,13 @@ impl RedoLog {
     }
 
     fn write(&mut self, at: usize, bytes: &[u8]) -> io::Result<()> {
-        let file = match &mut self.file {
-            Some(file) => file,
+        let (file, _) = match &mut self.file {
+            Some(open) => open,
             None => {
-                let file = File::create(self.folder.join(FILE_NAME))?;
+                let path = self.folder.join(FILE_NAME);
+                let file = File::create(&path)?;
                 folder::sync(&self.folder)?;
-                self.file.insert(file)
+                self.file.insert((file, InPlace::files([&path]).map_err(io::Error::other)?))
             }
         };
         file.seek(SeekFrom::Start(at as u64))?;

@@ -1,7 +1,7 @@
 //! A replica's folder: one transaction at a time, each followed by the witness.
 //!
 //! Invariant: when `commit` returns `Ok`, everything read or written since the last commit was
-//! sound, is on disk, and no older copy of the folder will be vouched for again.
+//! sound, is in the files that a fresh open would find, and no older copy of the folder will be vouched for again.
 //! Cost: one fsync a commit, and a second if the witness is on a disk and is to last.
 //!
 //! A busy store commits to its [redo log](crate::redo). A read then sees the transaction's writes
@@ -17,13 +17,13 @@ use std::path::{Path, PathBuf};
 use driftwood_protocol::{OpenError, STORAGE_VERSION, Start, Storage, migrate};
 
 use crate::database::{Database, FILE_NAME, Visit};
-use crate::lock::{self, LockedFile};
+use crate::lock::{self, LockedFile, SqliteGuard};
 use crate::manifest::{Manifest, is_reserved};
 use crate::redo::RedoLog;
 use crate::room::Room;
 use crate::version::refuse_newer;
 use crate::witness::{self, HEAD_KEY, Head, Term, Witness, WitnessFlaw};
-use crate::{Held, Seat, StoreError, folder, log};
+use crate::{Held, InPlace, Seat, StoreError, folder, log};
 
 /// A transaction that writes more than this goes straight to the database.
 const BUFFERED_BYTES_MAX: usize = 2 << 20;
@@ -49,6 +49,8 @@ const PREFIX_KEYS_MAX: usize = 1000;
 /// ```
 pub struct Store {
     database: Database,
+    files: InPlace,
+    _guard: SqliteGuard,
     room: Option<Room>,
     /// Of the database's file, before the log was folded in.
     length_at_open: u64,
@@ -121,6 +123,8 @@ impl Store {
         folder: &Path,
         options: Options,
     ) -> Result<Self, StoreError> {
+        // A fresh open would follow the same links.
+        let named = folder.join(FILE_NAME);
         let folder = folder::create(folder, 0o777).map_err(StoreError::at(folder))?;
         let lock_path = folder.join(lock::FILE_NAME);
         let had_lock = lock_path.exists();
@@ -138,6 +142,8 @@ impl Store {
         }
         let length_at_open = folder.join(FILE_NAME).metadata().map_or(u64::MAX, |it| it.len());
         let database = Database::open(&folder)?;
+        let (files, _guard) =
+            (InPlace::database(&named)?, SqliteGuard::new(&folder.join(FILE_NAME))?);
         let (version, transaction) = (database.version()?, Transaction::default());
         let database_head = database.head()?.map(|it| it.id);
         let manifest = database.manifest(database_head)?;
@@ -149,6 +155,8 @@ impl Store {
         let (logged, is_busy, vouched) = (replay.writes, false, false);
         let mut store = Self {
             database,
+            files,
+            _guard,
             room: None,
             length_at_open,
             database_head,
@@ -215,6 +223,12 @@ impl Store {
         !self.logged.is_empty()
     }
 
+    /// Whether something has taken away the database's log, and nothing else. No commit succeeds until the
+    /// store is opened again, which loses none.
+    pub fn has_lost_only_log(&self) -> bool {
+        self.files.has_lost_only_log()
+    }
+
     /// Whether the next commit has anything to sync.
     pub fn has_written(&self) -> bool {
         self.transaction.wrote
@@ -245,7 +259,9 @@ impl Store {
     /// Provisional ones save the witness's fsync when they follow each other. The price: if the system
     /// restarts before the store is next closed, opened, or written for good, the disk is not vouched for.
     pub fn save(&mut self, term: Term) -> Result<(), StoreError> {
-        let outcome = self.try_commit(term);
+        let wrote = self.transaction.wrote;
+        let check = |store: &Self| if wrote { store.files.check() } else { Ok(()) };
+        let outcome = check(self).and_then(|()| self.try_commit(term)).and_then(|()| check(self));
         if outcome.is_err() {
             self.roll_back();
         }

@@ -489,3 +489,31 @@ fn a_phone_stops_counting_writes_that_damage_took_before_its_first_sync() {
     cluster.assert_count(64);
     assert_eq!(phone.value("plays", 1).unwrap(), Value::Int(64));
 }
+
+#[test]
+#[cfg(unix)]
+fn a_device_whose_log_is_removed_goes_on_and_loses_nothing_in_a_kill() {
+    let cluster = Cluster::stopped(1);
+    let phone = cluster.phone("a");
+    play(&phone, 10);
+    fs::remove_file(cluster.path("a").join("driftwood.db-wal")).unwrap();
+    play(&phone, 5);
+    cluster.copy("a", "killed");
+    let restarted = cluster.open("killed", cluster.config("a"));
+    assert_eq!(restarted.value("plays", 1).unwrap(), Value::Int(15));
+    assert_eq!(phone.status().unwrap().writers, 1);
+}
+
+#[test]
+#[cfg(unix)]
+fn a_device_whose_folder_is_removed_saves_nothing_more() {
+    let cluster = Cluster::stopped(1);
+    let phone = cluster.phone("a");
+    play(&phone, 10);
+    fs::remove_dir_all(cluster.path("a")).unwrap();
+    for _ in 0..2 {
+        assert!(matches!(phone.add("plays", 1, 1), Err(Error::Store(StoreError::Io { .. }))));
+    }
+    assert_eq!(phone.value("plays", 1).unwrap(), Value::Int(10));
+    assert!(!cluster.path("a").exists());
+}

@@ -1,6 +1,7 @@
 //! The store on a real disk.
 
 mod faults;
+mod in_place;
 mod old_parts;
 mod power_cuts;
 mod redo;
