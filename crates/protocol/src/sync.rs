@@ -45,9 +45,12 @@ pub struct SavedUnder {
     /// The digest of the game's SQL file. `None` if the device cannot be sure of the token, and then
     /// nothing is refused for good without `files`.
     pub file: Option<u64>,
-    /// In place of `file`, if a reset has come between: the files that the device followed until then,
-    /// and the game's with the number 0. Only an edge that has them all refuses anything for good.
+    /// In place of `file`, if a reset or another game has come between: the files that the device followed
+    /// until then, and the games' with the number 0. Only an edge that has them all refuses anything for good.
     pub files: Vec<VersionId>,
+    /// The role that the device took the token to have. One that names none has its issuer's, which may
+    /// have been replaced since. Empty if the game does not say.
+    pub role: String,
     /// Whom `token` names, if the edge's shell has found its signature good. It is never sent.
     pub caller: Option<Caller>,
 }

@@ -10,7 +10,7 @@ const SEPARATOR: char = '#';
 
 /// Each issuer, by the `iss` of its tokens. A removed one stays listed, so that it cannot come back.
 ///
-/// An issuer that had one role, and now has not, has a second entry with that role and when it ended. Its
+/// An issuer that had one role, and now has others, has a second entry with that role and when it ended. Its
 /// name ends in the separator, so no release takes it for an issuer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -80,10 +80,17 @@ impl Issuers {
         issued_s.is_none_or(|it| it <= ended_ms / 1000).then_some(roles.first()?)
     }
 
+    /// Whether the issuer of `subject` has lost a role that its tokens once had without naming it.
+    pub fn has_dropped_default_role(&self, subject: &str) -> bool {
+        let iss = subject.split_once(SEPARATOR).map_or("", |(iss, _)| iss);
+        let former = self.former_default_role(iss, None).zip(self.get(iss));
+        former.is_some_and(|(former, issuer)| !issuer.roles.iter().any(|role| role == former))
+    }
+
     /// Trusts `iss` as `issuer` says, or with `None`, no longer, under a revision of at least `least`.
     pub(super) fn set(&mut self, least: u64, iss: &str, issuer: Option<Issuer>, now_ms: u64) {
         let roles = self.get(iss).map(|it| it.roles.clone()).unwrap_or_default();
-        if roles.len() == 1 && issuer.as_ref().is_none_or(|it| it.roles.len() != 1) {
+        if roles.len() == 1 && issuer.as_ref().is_none_or(|it| it.roles != roles) {
             let former = Issuer { roles, added_ms: now_ms, ..Issuer::default() };
             self.put(least, Self::subject(iss, ""), Some(former));
         }
@@ -137,6 +144,17 @@ mod tests {
         let all = [added, changed, removed, again];
         assert_eq!(Issuers::join_all(&all).get("login").unwrap().audience, "again");
         laws::check(&all).unwrap();
+    }
+
+    #[test]
+    fn a_replaced_role_is_dropped_until_it_is_given_back() {
+        let mut issuers = Issuers::default();
+        let dropped = ["phone", "phone", "player", "player phone"].map(|roles| {
+            let roles = roles.split(' ').map(Into::into).collect();
+            issuers.set(0, "login", Some(Issuer { roles, ..Issuer::default() }), 0);
+            issuers.has_dropped_default_role("login#ann")
+        });
+        assert_eq!(dropped, [false, false, true, false]);
     }
 
     #[test]

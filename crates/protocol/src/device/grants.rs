@@ -4,7 +4,7 @@
 //! one. So it saves what either file allows, until an edge that reaches all the others has told it of
 //! another. Edges decline what the cluster forbids.
 
-use driftwood_flow::{App, Key, Limits, RelationId, WriteCheck};
+use driftwood_flow::{Key, Limits, RelationId, WriteCheck};
 
 use super::{Device, Identity};
 use crate::{Storage, SyncReply, VersionId, storage::Space, stored};
@@ -51,9 +51,9 @@ impl Device {
     }
 }
 
-/// Whether the game that last heard the cluster's file was built with `app`.
-pub(super) fn has_heard_file(disk: &mut dyn Storage, app: &App) -> bool {
-    disk.get(&key()).is_some_and(|record| record == stored::encode(&app.digest()))
+/// The digest of the SQL file of the game that last heard that the cluster has another.
+pub(super) fn last_to_hear(disk: &mut dyn Storage) -> Option<u64> {
+    stored::decode(&disk.get(&key())?).ok()
 }
 
 fn key() -> Vec<u8> {

@@ -93,9 +93,9 @@ impl Device {
             record.save(disk);
         }
         Ok(Self {
-            tokens: SavedTokens::open(disk, identity, &record.outbox)?,
+            tokens: SavedTokens::open(disk, &app, identity, &record.outbox)?,
             retries_waiting: true,
-            has_heard_file: grants::has_heard_file(disk, &app),
+            has_heard_file: grants::last_to_hear(disk) == Some(app.digest()),
             app,
             identity: identity.clone(),
             record,
@@ -170,7 +170,7 @@ impl Device {
             let writes = Writes::of_call(updates, is_one);
             let saved = self.record.outbox.saved;
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
-            self.tokens.note_write(disk, &self.identity, saved);
+            self.tokens.note_write(disk, &self.app, &self.identity, saved);
         }
         if is_change {
             levels.retain(|(tally, key), _| {

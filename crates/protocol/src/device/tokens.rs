@@ -1,4 +1,4 @@
-//! The tokens under which the writes in the outbox were saved.
+//! The tokens, and the games' SQL files, under which the writes in the outbox were saved.
 //!
 //! After a change of role or claims, the device shows the earlier token beside its present one, and edges
 //! judge the earlier writes by that. So a change strands nothing, and takes no new writer.
@@ -7,9 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use driftwood_flow::App;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, DeviceError, Identity, outbox::Outbox};
+use super::{Device, DeviceError, Identity, grants, outbox::Outbox};
 use crate::{OpenError, Run, Storage, VersionId, storage::Space, stored};
 
 /// Oldest first. Each stands for the writes up to the next.
@@ -27,16 +28,22 @@ pub(super) struct SavedToken {
     /// Or the cluster may have lost the SQL file that allowed them.
     /// This one may get them taken, but not refused for good.
     pub is_assumed: bool,
-    /// If only a file is in doubt: those that the device followed at each reset. A cluster that has them
-    /// all may refuse the writes. They are stored apart, and if they are lost the token stays assumed.
+    /// The file of the game that saved the writes, and those that the device followed at each reset since.
+    /// Only a cluster that has them all may refuse the writes. They are stored apart, and if they are lost
+    /// an assumed token stays so.
     #[serde(skip)]
-    pub doubted_files: BTreeSet<VersionId>,
+    pub files: BTreeSet<VersionId>,
 }
 
 impl SavedToken {
     /// Whether the writes were really saved under it.
     pub fn is_known(&self) -> bool {
-        !self.is_assumed || !self.doubted_files.is_empty()
+        !self.is_assumed || !self.files.is_empty()
+    }
+
+    /// Whether no other file than this `game`'s may have allowed the writes.
+    pub fn is_only_of(&self, game: VersionId) -> bool {
+        !self.is_assumed && self.files.iter().eq([&game])
     }
 
     /// Whether it gives the same rights as `identity`'s token.
@@ -50,6 +57,7 @@ impl SavedToken {
 impl SavedTokens {
     pub fn open(
         disk: &mut dyn Storage,
+        app: &App,
         identity: &Identity,
         outbox: &Outbox,
     ) -> Result<Self, OpenError> {
@@ -58,22 +66,32 @@ impl SavedTokens {
         let files = disk.get(&files_key()).map(|record| stored::decode(&record)).transpose();
         let mut files: BTreeMap<u64, _> =
             files.or(Err(OpenError::Damaged("tokens")))?.unwrap_or_default();
-        for token in tokens.0.iter_mut().filter(|it| it.is_assumed) {
-            token.doubted_files = files.remove(&token.after).unwrap_or_default();
+        let mut has_guessed = false;
+        for token in &mut tokens.0 {
+            token.files = files.remove(&token.after).unwrap_or_default();
+            // Storage version 10 did not note the game. If writes wait, it is the last that synced.
+            if !token.is_assumed && token.files.is_empty() {
+                let last = grants::last_to_hear(disk).unwrap_or(app.digest());
+                has_guessed = token.files.insert(file_of_game(last));
+            }
+        }
+        if has_guessed {
+            tokens.save(disk);
         }
         // A salvaged record may be older than the tokens.
         tokens.sweep(disk, outbox);
         if tokens.0.is_empty() && outbox.holds_any(Run { after: 0, last: outbox.saved }) {
-            tokens.push(disk, identity, 0, true);
+            tokens.push(disk, identity, 0, None);
         }
         tokens.renew(disk, identity);
         Ok(tokens)
     }
 
-    /// Notes that the updates after the first `saved` are made under `identity`.
-    pub fn note_write(&mut self, disk: &mut dyn Storage, identity: &Identity, saved: u64) {
-        if self.0.last().is_none_or(|last| last.is_assumed || !last.is_like(identity)) {
-            self.push(disk, identity, saved, false);
+    /// Notes that the updates after the first `saved` are made under `identity`, by a game with `app`.
+    pub fn note_write(&mut self, disk: &mut dyn Storage, app: &App, identity: &Identity, saved: u64) {
+        let game = file_of_game(app.digest());
+        if !self.0.last().is_some_and(|last| last.is_only_of(game) && last.is_like(identity)) {
+            self.push(disk, identity, saved, Some(game));
         }
     }
 
@@ -81,7 +99,7 @@ impl SavedTokens {
     pub fn doubt(&mut self, disk: &mut dyn Storage, followed: VersionId) {
         for token in self.0.iter_mut().filter(|it| it.is_known()) {
             token.is_assumed = true;
-            token.doubted_files.insert(followed);
+            token.files.insert(followed);
         }
         self.save(disk);
     }
@@ -117,16 +135,18 @@ impl SavedTokens {
         }
     }
 
-    fn push(&mut self, disk: &mut dyn Storage, identity: &Identity, after: u64, is_assumed: bool) {
+    /// Without the `game` that makes the writes, the token is only assumed.
+    fn push(&mut self, disk: &mut dyn Storage, identity: &Identity, after: u64, game: Option<VersionId>) {
         let (role, text) = (identity.role.clone(), identity.token.clone());
-        let (claims_digest, doubted_files) = (identity.claims.digest(), BTreeSet::new());
-        self.0.push(SavedToken { after, role, claims_digest, text, is_assumed, doubted_files });
+        let (claims_digest, is_assumed) = (identity.claims.digest(), game.is_none());
+        let files = BTreeSet::from_iter(game);
+        self.0.push(SavedToken { after, role, claims_digest, text, is_assumed, files });
         self.save(disk);
     }
 
     fn save(&self, disk: &mut dyn Storage) {
-        let doubted = self.0.iter().filter(|it| !it.doubted_files.is_empty());
-        match BTreeMap::from_iter(doubted.map(|it| (it.after, &it.doubted_files))) {
+        let known = self.0.iter().filter(|it| !it.files.is_empty());
+        match BTreeMap::from_iter(known.map(|it| (it.after, &it.files))) {
             files if files.is_empty() => disk.delete(&files_key()),
             files => disk.put(&files_key(), &stored::encode(&files)),
         }
@@ -158,6 +178,11 @@ impl Device {
         }
         Ok(())
     }
+}
+
+/// A game does not know its file's number in the cluster.
+pub(super) fn file_of_game(digest: u64) -> VersionId {
+    VersionId { number: 0, digest }
 }
 
 fn key() -> Vec<u8> {

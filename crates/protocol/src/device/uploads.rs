@@ -7,12 +7,12 @@ use super::{
     Device, DeviceError, allowance,
     outbox::Outbox,
     stream::Stream,
-    tokens::SavedToken,
+    tokens::{SavedToken, file_of_game},
     writes::{self, Writes},
 };
 use crate::{
     Declined, LedgerId, OpenError, Receipt, Run, SavedUnder, Storage, SyncReply, SyncRequest,
-    Update, Updates, Upload, VersionId, ranges::Runs,
+    Update, Updates, Upload, ranges::Runs,
 };
 
 /// With small pieces, a request that has this many bytes of batches takes no other.
@@ -222,12 +222,14 @@ impl Device {
         let earlier = token.filter(|it| !it.is_like(&self.identity));
         let known =
             token.filter(|it| it.is_known() && earlier.is_none_or(|it| !it.text.is_empty()));
-        let game = VersionId { number: 0, digest: self.app.digest() };
-        let doubted = known.filter(|it| it.is_assumed).map(|it| it.doubted_files.iter().copied());
+        // This game's file may allow what an earlier one saved, so the cluster must have that too.
+        let game = file_of_game(self.app.digest());
+        let files = known.filter(|it| !it.is_only_of(game)).map(|it| &it.files | &[game].into());
         SavedUnder {
             token: earlier.map(|it| it.text.clone()).unwrap_or_default(),
-            file: known.filter(|it| !it.is_assumed).map(|_| game.digest),
-            files: doubted.map(|files| files.chain([game]).collect()).unwrap_or_default(),
+            role: token.map(|it| it.role.clone()).unwrap_or_default(),
+            file: known.filter(|it| it.is_only_of(game)).map(|_| game.digest),
+            files: files.into_iter().flatten().collect(),
             caller: None,
         }
     }

@@ -219,6 +219,43 @@ fn a_write_waits_if_its_token_cannot_be_verified_or_the_game_has_a_later_file() 
 }
 
 #[test]
+fn a_later_games_writes_go_on_waiting_after_a_roll_back_and_the_earlier_games_are_refused() {
+    let looser = Arc::new(App::from_sql(&confined().source().replace("% 2 =", "% 2 >=")).unwrap());
+    for (has_synced, is_of_version_10) in [(false, false), (true, false), (true, true)] {
+        let (mut cluster, mut phone) = (confined_cluster(), on_side(looser.clone(), 0));
+        let later_games = phone.show(1, 1);
+        if has_synced {
+            assert_eq!(phone.sync(&mut cluster, 0).waiting, 1);
+        }
+        if is_of_version_10 {
+            phone.disk.0.retain(|key, _| !key.ends_with(b"files of tokens"));
+        }
+        phone.update(APP.clone());
+        let earlier_games = phone.show(3, 1);
+        (0..2).for_each(|_| _ = phone.sync(&mut cluster, 0));
+        let stages = [later_games, earlier_games].map(|it| phone.device.stage(it));
+        assert_eq!(stages, [Stage::Saved, Stage::Refused]);
+        cluster.apply(0, looser.clone());
+        phone.sync(&mut cluster, 0);
+        assert_eq!([1, 3].map(|it| cluster.settled_count(it)), [1, 0]);
+    }
+}
+
+#[test]
+fn an_edge_refuses_for_good_only_in_the_role_that_the_device_saved_under() {
+    let (mut cluster, mut phone) = (confined_cluster(), on_side(APP.clone(), 1));
+    phone.show(2, 1);
+    let session = phone.device.begin_sync();
+    let mut request = phone.device.request(&mut phone.disk, &session).unwrap().request;
+    assert_eq!(request.saved_under.as_ref().unwrap().role, "phone");
+    let verdicts = ["phone", "guest", ""].map(|role| {
+        request.saved_under.as_mut().unwrap().role = role.into();
+        cluster.sync(0, phone.identity.caller(), &request).declined[0].is_final
+    });
+    assert_eq!(verdicts, [true, false, true]);
+}
+
+#[test]
 fn a_game_goes_by_its_own_file_too_until_an_edge_that_is_not_cut_off_has_another() {
     let (mut cluster, mut phone) = (confined_cluster(), on_side(APP.clone(), 1));
     cluster.cut_off.insert(2);

@@ -95,11 +95,11 @@ impl<'a> Rights<'a> {
 
     /// Whether no edge will take the writes that this one has declined of `admitted`.
     ///
-    /// The token under which they were saved must have been judged, and by the latest SQL file. Every
-    /// edge must have that file too, or another might have taken them and lost its reply. A `followed`
-    /// file that this edge lacks may have been undone by a restore, whatever its number.
+    /// The token under which they were saved must have been judged, in the role that it had then, and by
+    /// the latest SQL file. Every edge must have that file too, or another might have taken them and lost
+    /// its reply. A `followed` file that this edge lacks may have been undone by a restore, whatever its number.
     pub fn is_final(&self, admitted: &Admitted, followed: VersionId, state: &State) -> bool {
-        let Some(SavedUnder { token, file, files, .. }) = self.saved_under else {
+        let Some(SavedUnder { token, file, files, role, .. }) = self.saved_under else {
             return false;
         };
         let versions = &state.amendments.charter.versions;
@@ -110,7 +110,12 @@ impl<'a> Rights<'a> {
         let is_held = |Run { after, last }| {
             state.ledgers.holds_part_of(BatchId { after, last, ..admitted.batch.id })
         };
-        (token.is_empty() || self.earlier().is_some())
+        let is_in_its_role = |caller: &Caller| match role.is_empty() {
+            true => !state.amendments.charter.issuers.has_dropped_default_role(caller.subject()),
+            false => caller.role == *role,
+        };
+        let judged = if token.is_empty() { Some(self.present) } else { self.earlier() };
+        judged.is_some_and(is_in_its_role)
             && file.map_or(!files.is_empty(), |file| versions.has(file))
             && files.iter().all(has)
             && has(&followed)

@@ -121,11 +121,13 @@ impl Wire for SavedUnder {
             token: self.token.clone(),
             file: self.file,
             files: self.files.to_wire(),
+            role: self.role.clone(),
         }
     }
 
-    fn from_wire(proto::SavedUnder { token, file, files }: Self::Proto) -> Result<Self, WireError> {
-        Ok(Self { token, file, files: Wire::from_wire(files)?, caller: None })
+    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
+        let proto::SavedUnder { token, file, files, role } = proto;
+        Ok(Self { token, file, files: Wire::from_wire(files)?, role, caller: None })
     }
 }
 
