@@ -208,13 +208,14 @@ impl OpenSync {
         let app = &amendments.safe_version.app;
         let reads = self.downloads.iter().any(|it| app.may_read(&self.role, it.relation));
         let is_served = reads && !matches!(coverage, Coverage::Wants(_));
+        let (safe, restoration) = (edits.safe.catalog().seen(), amendments.charter.restoration);
         let (given, has_more) = match is_served && *room_bytes > 0 {
             true if self.downloads.iter().all(|it| app.is_sliced(it.relation)) => {
                 // Most edits are of other slices, so it is given only those that it may have to carry.
                 let spared = edits.unsettled.spreading(io).joined(carried);
-                edits.unsettled.encrypt(&spared, *room_bytes as usize, amendments)
+                edits.unsettled.encrypt(&spared, *room_bytes as usize, safe, amendments)
             }
-            true => edits.unsettled.encrypt(carried, *room_bytes as usize, amendments),
+            true => edits.unsettled.encrypt(carried, *room_bytes as usize, safe, amendments),
             false => Default::default(),
         };
         if coverage == Coverage::Lacking {
@@ -225,7 +226,6 @@ impl OpenSync {
         if coverage == Coverage::Whole && !lacks_file {
             settled.merge(&edits.unsettled.settled_files(carried));
         }
-        let (safe, restoration) = (edits.safe.catalog().seen(), amendments.charter.restoration);
         let gathers = is_served && *room_bytes > 0;
         let overflow = gathers.then(|| edits.unsettled.overflow(safe, restoration, io)).flatten();
         let answer = self.answer.clone();

@@ -166,6 +166,17 @@ impl LoneEdits {
         &self.dots
     }
 
+    /// The dots of the newest that fit in `room_bytes`.
+    pub fn newest(&self, room_bytes: usize) -> DotSet {
+        let mut bytes = 0;
+        let small = self.edits.iter().rev().filter(|it| it.encoded_bytes <= room_bytes);
+        let newest = small.take_while(|it| {
+            bytes += it.encoded_bytes;
+            bytes <= room_bytes
+        });
+        DotSet::join_all(newest.map(|it| it.edit.seen()))
+    }
+
     pub fn len(&self) -> usize {
         self.backlog.count + self.edits.len()
     }

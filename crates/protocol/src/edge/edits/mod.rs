@@ -128,7 +128,7 @@ impl Edits {
         let replay = |position, origin, edit: Catalog, bytes: &[u8]| {
             removals.note(origin, &edit, bytes, latest.catalog());
             if origin == Origin::Peer && !is_alone {
-                unsettled.note(&edit, bytes, safe.catalog().seen());
+                unsettled.note(&edit, bytes);
             }
             match origin {
                 Origin::Client => {
@@ -390,7 +390,7 @@ impl Edits {
             self.publish_copied(disk);
             self.record(origin, edit, bytes, disk);
             if origin == Origin::Peer && !self.is_alone {
-                self.unsettled.note(edit, bytes, self.safe.catalog().seen());
+                self.unsettled.note(edit, bytes);
             }
             self.safe.merge_with_twin(&mut self.latest, edit);
         }
@@ -468,7 +468,7 @@ impl Edits {
         self.take(None, Origin::Peer, edit, bytes, io.disk);
         // A client may have committed the same stamp here.
         if !self.is_published(edit.seen()) {
-            self.unsettled.note(edit, bytes, self.safe.catalog().seen());
+            self.unsettled.note(edit, bytes);
             self.safe.merge(edit);
         }
     }
@@ -531,7 +531,7 @@ fn publish(lone: &Lone, safe: &mut Publisher, unsettled: &mut Unsettled, disk: &
     let bytes = EditLog::confirm(lone.position, disk);
     let published = safe.catalog().seen();
     if let Some(bytes) = bytes.filter(|_| !published.covers(lone.edit.seen())) {
-        unsettled.note(&lone.edit, &bytes, published);
+        unsettled.note(&lone.edit, &bytes);
     }
     safe.merge(&lone.edit);
 }

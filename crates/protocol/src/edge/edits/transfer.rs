@@ -169,7 +169,11 @@ impl Edits {
     ) -> Missing {
         io.note("tables_sent_whole");
         rows.merge(&self.latest.catalog().last_page());
-        let (unsettled, difference) = (self.unsettled.beyond(theirs), stored::encode(&rows));
+        let (mut unsettled, difference) = (self.unsettled.beyond(theirs), stored::encode(&rows));
+        // This answer makes the lone edits safe, and so unsettled.
+        let lone = self.lone.newest(self.tuning.relay_bytes).difference(theirs);
+        unsettled
+            .extend(self.log.find(&lone, usize::MAX, io.disk).into_iter().flat_map(|it| it.edits));
         Missing::State { unsettled, difference, follows }
     }
 

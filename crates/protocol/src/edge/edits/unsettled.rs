@@ -60,7 +60,8 @@ pub(in crate::edge) struct Unsettled {
 
 struct Recent {
     dots: DotSet,
-    rests_on: DotSet,
+    /// It rests on those that are safe here. Some may be only later in its transaction, as a difference is.
+    predecessors: DotSet,
     bytes: Bytes,
     encrypted_bytes: usize,
     /// Once a device has needed it, with the cluster's restoration then.
@@ -92,19 +93,19 @@ impl Unsettled {
         }
     }
 
-    /// Notes a whole `edit`, whose encoding is `bytes`, as it joins the edits that are `safe`.
-    pub fn note(&mut self, edit: &Catalog, bytes: &[u8], safe: &DotSet) {
+    /// Notes a whole `edit`, whose encoding is `bytes`, as it joins the safe edits.
+    pub fn note(&mut self, edit: &Catalog, bytes: &[u8]) {
         // One that is too large must not push out all the others.
         if bytes.len() > self.bytes_max || self.settled.covers(edit.seen()) {
             return;
         }
-        let (dots, rests_on) = (edit.seen().clone(), edit.predecessors().intersection(safe));
+        let (dots, predecessors) = (edit.seen().clone(), edit.predecessors());
         let bytes = Bytes::copy_from_slice(bytes);
         let encrypted_bytes =
-            EncryptedEdit::overhead_bytes(&dots) + padded(&rests_on, &bytes).len();
+            EncryptedEdit::overhead_bytes(&dots) + padded(&predecessors, &bytes).len();
         self.bytes += encrypted_bytes;
         self.kept.merge(&dots);
-        self.edits.push_back(Recent { dots, rests_on, bytes, encrypted_bytes, encrypted: None });
+        self.edits.push_back(Recent { dots, predecessors, bytes, encrypted_bytes, encrypted: None });
         while let Some(oldest) = self.edits.pop_front_if(|_| self.bytes > self.bytes_max) {
             self.bytes -= oldest.encrypted_bytes;
             self.kept = self.kept.difference(&oldest.dots);
@@ -157,6 +158,7 @@ impl Unsettled {
         &mut self,
         carried: &DotSet,
         room_bytes: usize,
+        safe: &DotSet,
         amendments: &Amendments,
     ) -> (Bytes, bool) {
         let restoration = amendments.charter.restoration;
@@ -166,7 +168,7 @@ impl Unsettled {
                 return (all.into(), true);
             }
             if edit.encrypted.as_ref().is_none_or(|(then, _)| *then != restoration) {
-                let plain = padded(&edit.rests_on, &edit.bytes);
+                let plain = padded(&edit.predecessors.intersection(safe), &edit.bytes);
                 let encrypted = self.keys.encrypt(restoration, &edit.dots, &plain);
                 edit.encrypted = encrypted.map(|encrypted| (restoration, encrypted));
             }
