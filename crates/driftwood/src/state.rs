@@ -290,7 +290,8 @@ impl State {
             return Err(OpenError::Damaged("record of the device").into());
         }
         let (start, app, identity) = (store.start(), self.app.clone(), self.token.identity.clone());
-        let open = |disk: &mut dyn Storage| Core::open(app, &identity, start, disk);
+        let birthmark = store.birthmark();
+        let open = |disk: &mut dyn Storage| Core::open_folder(app, &identity, start, birthmark, disk);
         let mut core = Box::new(self.commit(Commit::WhenThereIsRoom, open)??);
         self.keep_spare(&core);
         self.queues.reset().for_each(|relation| core.watch(relation));

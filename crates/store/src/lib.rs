@@ -3,6 +3,7 @@
 //! A [`Store`] is the protocol's [`Storage`](driftwood_protocol::Storage) on a real disk. Edges and
 //! devices both use it.
 
+mod birthmark;
 mod database;
 mod error;
 mod folder;

@@ -200,6 +200,11 @@ impl Store {
         Start { vouched: self.vouched, entropy: witness::random() }
     }
 
+    /// The same at each start, and another in any copy of the files. A change of their owner or mode changes it too.
+    pub fn birthmark(&self) -> u64 {
+        self.witness.birthmark()
+    }
+
     /// What a server should warn of, if its witness is not on a second volume.
     pub fn witness_flaw(&self) -> Option<WitnessFlaw> {
         self.witness.flaw()

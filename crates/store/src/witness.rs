@@ -21,7 +21,7 @@ use rand::{TryRng, rngs::SysRng};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::lock::{FolderGuard, LockedFile};
-use crate::{Seat, StoreError, folder, seat};
+use crate::{Seat, StoreError, birthmark, folder, seat};
 
 const ID_BYTES: usize = size_of::<u128>();
 /// These are all zero in the id of a witness that has only ever examined a disk.
@@ -175,6 +175,10 @@ impl Witness {
         // An edge's last folder may have had a longer path.
         let length = contents.len() as u64;
         if file.metadata()?.len() > length { file.set_len(length) } else { Ok(()) }
+    }
+
+    pub(crate) fn birthmark(&self) -> u64 {
+        birthmark::of(&self.folder, &self.path)
     }
 
     /// What is wrong with its place, for a server. A phone has one disk, and a folder that backups skip.

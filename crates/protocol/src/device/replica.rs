@@ -13,6 +13,7 @@ use super::{
 use crate::{
     Caller, Cell, LedgerId, OpenError, Start, Storage, Update, WriterId,
     download::{Subscriptions, recall::Recalled, set_lengths},
+    storage::Space,
 };
 
 /// A device's state.
@@ -107,6 +108,25 @@ impl Device {
             entropy: start.entropy,
             changes: Vec::new(),
         })
+    }
+
+    /// The same, for a folder with this `birthmark`. If it had another, it is a copy, and takes a fresh
+    /// writer whatever its witness says.
+    pub fn open_folder(
+        app: Arc<App>,
+        identity: &Identity,
+        start: Start,
+        birthmark: u64,
+        disk: &mut dyn Storage,
+    ) -> Result<Self, OpenError> {
+        let (key, birthmark) = (Space::Device.key(&[b"birthmark"]), birthmark.to_le_bytes());
+        let is_the_same = disk.get(&key).map(|earlier| earlier == birthmark);
+        let vouched = start.vouched && is_the_same != Some(false);
+        let device = Self::open(app, identity, Start { vouched, ..start }, disk)?;
+        if is_the_same != Some(true) {
+            disk.put(&key, &birthmark);
+        }
+        Ok(device)
     }
 
     /// Makes all of `writes`, or none. Later ones see earlier ones. Those to local tallies get no id.
