@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use driftwood_flow::RelationId;
 use driftwood_protocol::Storage;
-use driftwood_protocol::device::{Device as Core, DeviceError};
+use driftwood_protocol::device::{Device as Core, DeviceError, Strays};
 use driftwood_store::{Held, SpareFile, Store, Term, Wreck};
 
 use crate::days::{self, Clock};
@@ -259,26 +259,33 @@ impl State {
             return Ok(core);
         }
         self.ending.map_or(Ok(()), |ending| Err(ending()))?;
-        let loaded = match self.is_damaged {
-            true => self.salvage(),
-            false => match self.load() {
-                Err(Error::Store(StoreError::Damaged(_)) | Error::Open(OpenError::Damaged(_))) => {
-                    self.salvage()
-                }
-                // SQLite has many other words for a damaged first page.
-                Err(Error::Store(StoreError::Database(_) | StoreError::Format { .. }))
-                    if self.store.is_none() && self.folder.mends_head() =>
-                {
-                    self.salvage()
-                }
-                loaded => loaded,
-            },
-        };
-        if let Err(Error::Store(StoreError::DamagedLog)) = loaded {
-            Wreck::open(&self.folder.path)?.cut_log()?;
-            return Err(Error::WritesLost);
+        match self.load_or_salvage(Strays::new()) {
+            Err(Error::Store(StoreError::DamagedLog)) => {}
+            loaded => return loaded,
         }
-        loaded
+        let strays = Wreck::open(&self.folder.path)?.mend_log()?;
+        let is_whole = self.store().is_ok_and(|store| store.start().vouched);
+        let core = self.load_or_salvage(strays)?;
+        // Without the witness's word, nothing proves that the log's last commit is among those found.
+        if is_whole { Ok(core) } else { Err(Error::WritesLost) }
+    }
+
+    fn load_or_salvage(&mut self, strays: Strays) -> Result<Box<Core>, Error> {
+        if self.is_damaged {
+            return self.salvage(strays);
+        }
+        match self.load() {
+            Err(Error::Store(StoreError::Damaged(_)) | Error::Open(OpenError::Damaged(_))) => {
+                self.salvage(strays)
+            }
+            // SQLite has many other words for a damaged first page.
+            Err(Error::Store(StoreError::Database(_) | StoreError::Format { .. }))
+                if self.store.is_none() && self.folder.mends_head() =>
+            {
+                self.salvage(strays)
+            }
+            loaded => loaded,
+        }
     }
 
     fn load(&mut self) -> Result<Box<Core>, Error> {
@@ -299,7 +306,7 @@ impl State {
     }
 
     /// Replaces the database with what is sound of it and cannot be fetched again, and loads that.
-    fn salvage(&mut self) -> Result<Box<Core>, Error> {
+    fn salvage(&mut self, strays: Strays) -> Result<Box<Core>, Error> {
         (self.store, self.held) = (None, Held::default());
         // Only an open holds the log's last commit against the witness.
         if self.is_damaged && matches!(self.folder.open(), Err(StoreError::DamagedLog)) {
@@ -307,7 +314,7 @@ impl State {
         }
         let wreck = Wreck::open(&self.folder.path)?;
         wreck.mend_head()?;
-        let ((version, entries), strays) = (wreck.read()?, wreck.strays()?);
+        let ((version, entries), strays) = (wreck.read()?, wreck.strays(strays)?);
         let (app, identity) = (self.app.clone(), &self.token.identity);
         let spare = wreck.spare();
         let salvaged = Core::salvage(app, identity, version, entries, &strays, spare.as_deref())?;

@@ -7,6 +7,7 @@
 //! Invariant: only what fits a checksum is evidence. A torn frame may have any sector from the log's last round.
 //! See <https://sqlite.org/fileformat.html#the_write_ahead_log>. Cost: one pass over the log.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -100,6 +101,37 @@ pub(crate) fn cut(folder: &Path) -> Result<(), StoreError> {
     cut.map_err(StoreError::at(path(folder)))
 }
 
+/// A page of a commit that damage has cut off.
+pub(crate) struct Frame<'a> {
+    /// Its place in the database, from 1. `None` if the frame does not fit its checksum.
+    pub(crate) number: Option<u32>,
+    pub(crate) page: &'a [u8],
+}
+
+/// The frames of the commits in `log` beyond the last that SQLite will take, oldest first.
+pub(crate) fn frames_cut_off(log: &[u8]) -> Vec<Frame<'_>> {
+    let (frames, _) = log.get(HEADER_BYTES..).unwrap_or_default().as_chunks::<FRAME_BYTES>();
+    let is_sound = |at: usize| {
+        let before = at.checked_sub(1).map_or(&log[24..32], |before| &frames[before][16..24]);
+        let (before, frame) = (before.try_into().expect("it has eight bytes"), &frames[at]);
+        // Zeros fit their own checksum.
+        frame[..4] != [0; 4] && fits_checksum(frame, before, cfg!(target_endian = "big"))
+    };
+    // The header may be what is damaged. No checksum covers a frame's own salt, so two must agree.
+    let mut salts = (0..frames.len()).filter(|&at| is_sound(at)).map(|at| &frames[at][8..16]);
+    let mut seen = BTreeSet::from_iter(log.get(16..24));
+    let Some(salt) = salts.find(|&salt| !seen.insert(salt)) else { return Vec::new() };
+    let is_of_this_round = |at: usize| frames[at][8..12] == salt[..4] || frames[at][12..16] == salt[4..];
+    let first = (intact_log_bytes(log) as usize).saturating_sub(HEADER_BYTES) / FRAME_BYTES;
+    let ends_a_commit = |&at: &usize| is_of_this_round(at) && frames[at][4..8] != [0; 4];
+    let end = (first..frames.len()).rfind(ends_a_commit).map_or(first, |last| last + 1);
+    let frame = |at: usize| Frame {
+        number: frames[at].first_chunk().copied().map(u32::from_be_bytes).filter(|_| is_sound(at)),
+        page: &frames[at][FRAME_HEADER_BYTES..],
+    };
+    (first..end).filter(|&at| is_of_this_round(at)).map(frame).collect()
+}
+
 /// How much of SQLite's `log` is whole commits. It scans the rest as the opening of a store does.
 pub fn intact_log_bytes(log: &[u8]) -> u64 {
     read_tail(log).expect("memory can be read").start
@@ -124,10 +156,7 @@ fn read_tail(mut log: impl Read) -> io::Result<Tail> {
     while fill(&mut log, &mut frame)? {
         end += FRAME_BYTES as u64;
         let salt = salt.get_or_insert_with(|| frame[8..16].to_vec());
-        let is_sound = frame[8..16] == salt[..] && {
-            let sum = checksum(before, &frame[..8], is_big_endian);
-            checksum(sum, &frame[FRAME_HEADER_BYTES..], is_big_endian) == frame[16..24]
-        };
+        let is_sound = frame[8..16] == salt[..] && fits_checksum(&frame, before, is_big_endian);
         let is_commit = is_sound && frame[4..8] != [0; 4];
         before.copy_from_slice(&frame[16..24]);
         is_intact &= is_sound;
@@ -154,6 +183,11 @@ fn fill(log: &mut impl Read, buffer: &mut [u8]) -> io::Result<bool> {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
         read => read.map(|()| true),
     }
+}
+
+fn fits_checksum(frame: &[u8], before: [u8; 8], is_big_endian: bool) -> bool {
+    let sum = checksum(before, &frame[..8], is_big_endian);
+    checksum(sum, &frame[FRAME_HEADER_BYTES..], is_big_endian) == frame[16..24]
 }
 
 fn checksum(before: [u8; 8], bytes: &[u8], is_big_endian: bool) -> [u8; 8] {

@@ -1,7 +1,7 @@
 //! Starting again from what is left of a damaged folder. Only a device does: an edge has its mates.
 
 use std::fs;
-use std::io::Write;
+use std::io::{Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
@@ -34,15 +34,44 @@ impl<'a> Wreck<'a> {
     }
 
     /// After [`StoreError::DamagedLog`], gives up the commits that the damage has cut off.
-    pub fn cut_log(self) -> Result<(), StoreError> {
-        // It is of those commits, and would have their loss reported again.
-        _ = fs::remove_file(self.folder.join(spare::FILE_NAME));
+    pub fn cut_log(&self) -> Result<(), StoreError> {
         log::cut(self.folder)
     }
 
+    /// The same, but then writes the sound pages of those commits into the database. As a rule a later one
+    /// replaces the damaged page, and nothing is lost. If not, the next open finds a part that is older than
+    /// the rest. For that case it returns the entries from before, and those in the pages.
+    pub fn mend_log(self) -> Result<Strays, StoreError> {
+        let log = fs::read(log::path(self.folder)).map_err(StoreError::at(log::path(self.folder)))?;
+        self.cut_log()?;
+        self.mend_head()?;
+        let (_, MemoryStorage(before)) = self.read()?;
+        // Closing has folded the log in, unless the disk is full. It must never meet later pages.
+        if !log::is_empty(self.folder) {
+            return Err(StoreError::Full);
+        }
+        let sound = before.into_iter().filter(|(_, value)| !value.is_empty());
+        let mut strays = Strays::from_iter(sound.map(|(key, value)| (key, vec![value])));
+        let (frames, path) = (log::frames_cut_off(&log), self.folder.join(FILE_NAME));
+        frames.iter().for_each(|frame| add_strays(frame.page, &mut strays));
+        let write_pages = |mut file: fs::File| {
+            for frame in &frames {
+                if let Some(number) = frame.number {
+                    file.seek(SeekFrom::Start(u64::from(number - 1) * PAGE_BYTES as u64))?;
+                    file.write_all(frame.page)?;
+                }
+            }
+            file.sync_all()
+        };
+        let written = fs::File::options().write(true).open(&path).and_then(write_pages);
+        written.map(|()| strays).map_err(StoreError::at(path))
+    }
+
     /// The small entries that the file has, whatever has become of the pages that lead to them.
-    pub fn strays(&self) -> Result<Strays, StoreError> {
-        Ok(strays_in(&read_database(self.folder)?))
+    /// They are added to the `others`.
+    pub fn strays(&self, mut others: Strays) -> Result<Strays, StoreError> {
+        add_strays(&read_database(self.folder)?, &mut others);
+        Ok(others)
     }
 
     /// What a [`SpareFile`](crate::SpareFile) has kept, if that is sound.
@@ -133,8 +162,15 @@ fn read_database(folder: &Path) -> Result<Vec<u8>, StoreError> {
 
 fn strays_in(file: &[u8]) -> Strays {
     let mut strays = Strays::new();
-    for (key, value) in (0..file.len()).filter_map(|at| entry_at(&file[at..])) {
-        strays.entry(key.to_vec()).or_default().push(value.to_vec());
-    }
+    add_strays(file, &mut strays);
     strays
+}
+
+fn add_strays(bytes: &[u8], strays: &mut Strays) {
+    for (key, value) in (0..bytes.len()).filter_map(|at| entry_at(&bytes[at..])) {
+        let values = strays.entry(key.to_vec()).or_default();
+        if !values.iter().any(|known| known == value) {
+            values.push(value.to_vec());
+        }
+    }
 }

@@ -182,24 +182,96 @@ fn no_part_of_a_write_that_reaches_into_a_damaged_page_counts() {
     assert_eq!(reader.value("plays", 1).unwrap(), 63.into());
 }
 
-#[test]
-fn a_damaged_log_is_reported_once_and_the_writes_before_the_damage_are_delivered() {
-    let cluster = Cluster::running(1);
-    drop(cluster.phone("a"));
-    let phone = cluster.phone("a");
-    (0..50).for_each(|_| _ = play(&phone, 1));
+/// Makes 70 writes, and gives the log that a kill then leaves. The folder `killed` has the rest, and
+/// `killed-witness` what the witness then was.
+fn log_of_70_writes(cluster: &Cluster) -> Vec<u8> {
+    drop(open_beside(cluster, "witness").unwrap());
+    let phone = open_beside(cluster, "witness").unwrap();
+    (0..70).for_each(|_| _ = play(&phone, 1));
     cluster.copy("a", "killed");
-    let path = cluster.path("killed/driftwood.db-wal");
-    let mut log = fs::read(&path).unwrap();
+    cluster.copy("witness", "killed-witness");
+    fs::read(cluster.path("killed/driftwood.db-wal")).unwrap()
+}
+
+fn open_beside(cluster: &Cluster, witness: &str) -> Result<Device, Error> {
+    let mut config = cluster.config("a");
+    config.store.witness_folder = cluster.path(witness);
+    Device::open(cluster.path("a"), config)
+}
+
+fn put_back_with(cluster: &Cluster, log: &[u8]) {
+    cluster.copy("killed", "a");
+    cluster.copy("killed-witness", "witness");
+    fs::write(cluster.path("a/driftwood.db-wal"), log).unwrap();
+}
+
+#[test]
+fn without_a_witness_a_damaged_log_is_reported_once_and_every_write_is_delivered() {
+    let cluster = Cluster::running(1);
+    let mut log = log_of_70_writes(&cluster);
     let middle = log.len() / 2 + 1000;
     log[middle] ^= 1;
-    fs::write(&path, log).unwrap();
+    put_back_with(&cluster, &log);
 
-    assert!(Device::open(cluster.path("killed"), cluster.config("a")).is_err());
-    let phone = cluster.open("killed", cluster.config("a"));
-    let saved = phone.status().unwrap().saved;
-    assert!((20..30).contains(&saved) && phone.sync().unwrap().safe);
-    cluster.assert_count(saved as i64);
+    assert!(matches!(open_beside(&cluster, "another"), Err(Error::WritesLost)));
+    let phone = open_beside(&cluster, "another").unwrap();
+    assert!(phone.status().unwrap().saved == 70 && phone.sync().unwrap().safe);
+    cluster.assert_count(70);
+}
+
+#[test]
+fn damage_to_the_log_costs_at_most_the_last_write_and_says_so() {
+    let cluster = Cluster::stopped(1);
+    let sound = log_of_70_writes(&cluster);
+    let is_late = |at: usize| at + 8 * 4096 > sound.len();
+    let bits = (0..sound.len()).filter(|&at| {
+        let in_frame = at.saturating_sub(32) % 4120;
+        at < 56 || at % 19_997 == 0 || is_late(at) && (in_frame < 24 || at % 401 == 0)
+    });
+    let sectors = (0..sound.len()).step_by(4096).filter(|&at| at % 65_536 == 0 || is_late(at));
+    for (at, is_sector) in bits.map(|at| (at, false)).chain(sectors.map(|at| (at, true))) {
+        let mut log = sound.clone();
+        match is_sector {
+            true => log[at..].iter_mut().take(4096).for_each(|byte| *byte = 0),
+            false => log[at] ^= 1 << (at % 8),
+        }
+        put_back_with(&cluster, &log);
+        let first = open_beside(&cluster, "witness");
+        let is_told = matches!(first, Err(Error::WritesLost));
+        let phone = if is_told { open_beside(&cluster, "witness") } else { first };
+        let phone = phone.unwrap_or_else(|error| panic!("byte {at}: {error}"));
+        let kept = phone.undelivered(driftwood::WriteId(0)).unwrap().len();
+        let is_right = kept == 70 && (is_late(at) || !is_told) || is_late(at) && kept == 69 && is_told;
+        assert!(is_right, "byte {at} of {}, sector: {is_sector}, leaves {kept}, told: {is_told}", sound.len());
+    }
+}
+
+#[test]
+fn a_folder_that_is_put_back_with_its_witness_loses_nothing_new() {
+    for is_in_place in [false, true] {
+        let cluster = Cluster::running(1);
+        let launch = |plays| {
+            let phone = open_beside(&cluster, "witness").unwrap();
+            play(&phone, plays);
+            assert!(phone.sync().unwrap().safe);
+            phone.status().unwrap().writers
+        };
+        launch(1);
+        ["a", "witness"].iter().for_each(|it| cluster.copy(it, &format!("image of {it}")));
+        assert_eq!(launch(10), 1);
+        for folder in ["a", "witness"] {
+            let image = format!("image of {folder}");
+            if !is_in_place {
+                cluster.copy(&image, folder);
+                continue;
+            }
+            for file in fs::read_dir(cluster.path(&image)).unwrap().map(Result::unwrap) {
+                fs::copy(file.path(), cluster.path(folder).join(file.file_name())).unwrap();
+            }
+        }
+        assert_eq!([launch(100), launch(1000)], [2, 2]);
+        cluster.assert_count(1111);
+    }
 }
 
 #[test]

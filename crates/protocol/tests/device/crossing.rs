@@ -157,6 +157,32 @@ fn a_phone_carries_a_file_that_changes_its_view_though_no_edit_goes_with_it() {
 }
 
 #[test]
+fn an_edit_that_came_beside_a_difference_is_not_carried_past_what_it_rests_on() {
+    let (mut scene, mut visitor) =
+        apart(Tuning { lone_bytes: 1000, relay_bytes: 2000, ..Tuning::default() });
+    scene.cluster.paused.insert(0);
+    let item = |number: i64, body: &str| {
+        Write::Table(insert("items", [number.into(), 0.into(), 5.into(), body.into()]))
+    };
+    // Too large to carry, and merged into the backlog, so that it comes in the difference.
+    scene.write(1, Write::Table(delete("items", 0)));
+    scene.write(1, item(0, &"x".repeat(5000)));
+    scene.cluster.run(10_000);
+    let writes = vec![Write::Table(update("items", 0, 2, 0.into())), item(2, "")];
+    scene.cluster.try_ask(1, Request::Write(operator(), writes, Durability::Saved)).unwrap();
+    scene.cluster.paused.clear();
+    scene.cluster.run(10_000);
+    assert!(visitor.phone.sync(&mut scene.cluster, 0).current);
+    assert_eq!(visitor.listed(), [1, 2]);
+    assert!(!visitor.carried().is_empty(), "it was given no edit");
+
+    let edits = Visitor::new(1, vec!["gated"]).given(&mut scene, 0);
+    visitor.hand_over(&mut scene, 2, edits);
+    let rows = scene.cluster.edge(2).replica().catalog().table(id("items")).len();
+    assert_eq!(rows, 2, "half of the write shows");
+}
+
+#[test]
 fn a_phone_is_given_a_file_once_and_only_until_every_edge_has_it() {
     let (mut scene, mut visitor) = apart(Tuning::default());
     let file_bytes = apply_more(&mut scene).source().len();
