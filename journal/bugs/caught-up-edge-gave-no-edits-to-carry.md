@@ -1,4 +1,4 @@
-# Open: an edge that has caught up gives phones no edit to carry
+# An edge that had caught up gave phones no edit to carry
 
 **Who found it.** An independent check of recorded histories.
 
@@ -6,8 +6,11 @@
 
 **Cause.** A difference of states has the unsettled edits beside it, one by one. But those are only the safe ones. The small edit was lone until that very answer, so it came merged into the difference, which no device can carry.
 
-**A fix that we undid.** The newest lone edits came one by one too. An independent check of that showed that they then lack their predecessors, so a phone carried half a write across a split. `phone-carries-half-a-write-from-a-caught-up-edge` guards against that.
+**Fix.** The newest lone edits come one by one too.
 
-**Cost.** None, since it is undone.
+**That fix was once undone,** because an independent check guessed that those edits then lack their predecessors, so that a phone could carry half a write. Its case, `phone-carries-half-a-write-from-a-caught-up-edge`, passed with the fix too, so the guess was next taken for wrong.
+It was right. An edit is merged ahead of the difference, and noted only the predecessors that were safe at that moment. The same held of safe edits, without the fix. What an edit rests on is now worked out when a device is first given it.
 
-**Test.** `caught-up-edge-gives-phones-no-edits-to-carry`.
+**Cost.** Up to 256 KB more in the last page of a transfer.
+
+**Tests.** `caught-up-edge-gives-phones-no-edits-to-carry`, and `an_edit_that_came_beside_a_difference_is_not_carried_past_what_it_rests_on`.

@@ -14,4 +14,4 @@ log, and goes on with the writes before the damage.
 **Cost.** One more pass over the log at open. The commits behind the damage are still lost.
 
 **Not taken.** Mending the checksums would often save them, since a later frame has the same page. But if the damage is in a frame's page number, an older version of
-the page would stand, and no checksum of ours could tell.
+the page would stand, and no checksum of ours could tell. The manifest's sum has since made that safe, and [a device now does it](what-a-phone-keeps.md).
