@@ -82,7 +82,8 @@ impl Device {
 
     /// Saves all of `writes` in one commit, or none of them. They also count together, or not at all.
     ///
-    /// But if they pass the role's limits for one batch, or take over 76 KB to send, each counts by itself.
+    /// So they must be within the role's limits for one batch, 50,000 operations and about 1 MB. A larger call
+    /// fails with [`DeviceError::OverLimit`](crate::DeviceError::OverLimit).
     ///
     /// ```no_run
     /// # use driftwood::{Device, Error, Write};

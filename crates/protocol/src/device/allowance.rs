@@ -1,7 +1,7 @@
 //! The SQL file's limits on what one batch may add.
 //!
 //! An edge cannot refuse a batch without blocking its writer for good. So the device cuts its backlog,
-//! however long, into batches that fit, and refuses only an update that would not fit by itself.
+//! however long, into batches that fit, and refuses only a write that would not fit by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 

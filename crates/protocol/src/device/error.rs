@@ -47,8 +47,11 @@ pub enum DeviceError {
     /// All that was added to this key of a `PN_COUNTER`, or all that was taken, would not fit a `BIGINT`.
     #[error("this key of `{0}` cannot count that far in that direction; use another key")]
     CounterFull(String),
-    /// One write is by itself beyond the SQL file's limits.
-    #[error("this is more than the SQL file lets one write add to `{0}`; add it in smaller parts")]
+    /// One call is beyond the SQL file's limits, or fits in no batch. It could not count whole.
+    #[error(
+        "this is more than one write may add to `{0}`, so none of it is saved; add it in smaller \
+         parts, each within the grant's max_amount and max_keys, 50,000 operations and about 1 MB"
+    )]
     OverLimit(String),
     /// The cluster's SQL file shares no variable with the device's.
     #[error("the cluster runs another application; check the edges' addresses, and the SQL file")]

@@ -6,7 +6,7 @@ use driftwood_flow::{App, Changes, Claims, Holder, Key, RelationId, TallyOp};
 use driftwood_lattice::{Lattice, Level};
 
 use super::{
-    DeviceError, Stage, Status, WriteId, allowance, days::Clock, grants, local_levels,
+    DeviceError, Stage, Status, WriteId, allowance, days::Clock, grants::{self, Grant}, local_levels,
     losses::Losses, own_levels::OwnLevel, record::DeviceRecord, salvage::note_subscription,
     tokens::SavedTokens, unreflected::UnreflectedLedgers, writes::Writes,
 };
@@ -130,7 +130,7 @@ impl Device {
     }
 
     /// Makes all of `writes`, or none. Later ones see earlier ones. Those to local tallies get no id.
-    /// They also count together, unless no batch could have them all.
+    /// They also count together, so they must fit in one batch.
     pub fn write(
         &mut self,
         disk: &mut dyn Storage,
@@ -181,13 +181,15 @@ impl Device {
         }
         let is_change = !levels.is_empty();
         if !updates.is_empty() {
-            let is_within_limits = grants.iter().all(|(&tally, grants)| {
-                grants
-                    .iter()
-                    .any(|it| allowance::fit_together(&self.app, tally, &updates, it.limits))
-            });
-            let is_one = is_within_limits && Writes::can_be_one(&updates);
-            let writes = Writes::of_call(updates, is_one);
+            for (&tally, grants) in &grants {
+                let fits = |it: &Grant| allowance::fit_together(&self.app, tally, &updates, it.limits);
+                if !grants.iter().any(fits) {
+                    return Err(DeviceError::OverLimit(self.app[tally].name.clone()));
+                }
+            }
+            let tally = updates[0].cell.tally;
+            let too_large = || DeviceError::OverLimit(self.app[tally].name.clone());
+            let writes = Writes::of_call(updates).ok_or_else(too_large)?;
             let saved = self.record.outbox.saved;
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
             self.tokens.note_write(disk, &self.app, &self.identity, saved);

@@ -1,7 +1,7 @@
 //! A device's updates, with where each write ends.
 //!
 //! A batch ends between two writes, and one that is too large for its link goes in [pieces](crate::batch_pieces).
-//! In a call that fits in no batch, each update is a write of its own.
+//! A call that fits in no batch is refused. Up to storage version 10, each of its updates was a write of its own.
 //!
 //! Invariant: the ends are fixed when the call is made. So every copy of the folder sends the same writes.
 
@@ -20,15 +20,11 @@ pub(super) struct Writes {
 }
 
 impl Writes {
-    /// Whether `updates` are small enough for one write.
-    pub fn can_be_one(updates: &[Update]) -> bool {
-        Updates::pack(updates).len() == updates.len() && wire::size(&updates) <= STORED_BYTES_MAX
-    }
-
-    /// One call's updates: as one write if it `is_one`, or else each as its own.
-    pub fn of_call(updates: Vec<Update>, is_one: bool) -> Self {
+    /// One call's updates, as one write. `None` if they fit in no batch.
+    pub fn of_call(updates: Vec<Update>) -> Option<Self> {
         let count = updates.len();
-        Self { continued: (1..=count).map(|place| is_one && place < count).collect(), updates }
+        let fits = Updates::pack(&updates).len() == count && wire::size(&updates) <= STORED_BYTES_MAX;
+        fits.then(|| Self { continued: (1..=count).map(|place| place < count).collect(), updates })
     }
 
     /// How many of the first `count` updates are in whole writes.

@@ -1,9 +1,9 @@
 //! A call with several operations counts whole or not at all, and writes count in any order.
 
-use driftwood_flow::TallyOp;
+use driftwood_flow::{Key, TallyOp};
 use driftwood_protocol::{
     MemoryStorage, STORAGE_VERSION, Updates,
-    device::{Device, Stage, Strays, WriteId},
+    device::{Device, DeviceError, Stage, Strays, WriteId},
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -83,23 +83,21 @@ fn a_call_is_sent_in_one_batch_if_it_fits() {
 }
 
 #[test]
-fn a_call_that_fits_in_no_batch_is_sent_in_small_ones() {
-    assert!(first_small_batch(after_a_call_of(30_000)).encode().len() <= 32 << 10);
-
-    let mut phone = Phone::new("a");
-    phone.show(1, Updates::COUNT_MAX + 1);
-    assert!((1..Updates::COUNT_MAX).contains(&first_small_batch(phone).len()));
-
-    let mut phone = Phone::new("a");
-    let votes = ["a", "b"].map(|song| (id("votes"), song.into(), TallyOp::Add(60)));
-    phone.device.write(&mut phone.disk, votes).unwrap();
-    assert_eq!(first_small_batch(phone).len(), 1);
-}
-
-#[test]
-#[should_panic(expected = "a part can count alone")]
-fn known_issue_a_call_that_fits_in_no_batch_counts_in_pieces() {
-    assert_eq!(first_small_batch(after_a_call_of(30_000)).len(), 30_000, "a part can count alone");
+fn a_call_that_fits_in_no_batch_is_refused_and_changes_nothing() {
+    let add = |tally, key: Key, amount| (id(tally), key, TallyOp::Add(amount));
+    let calls = [
+        ("impressions", Vec::from_iter((0..30_000).map(|it| add("impressions", it.into(), 1)))),
+        ("impressions", vec![add("impressions", 1.into(), 1); Updates::COUNT_MAX + 1]),
+        ("votes", Vec::from(["a", "b"].map(|song| add("votes", song.into(), 60)))),
+    ];
+    for (tally, call) in calls {
+        let mut phone = Phone::new("a");
+        let (before, key) = (phone.disk.0.clone(), call[0].1.clone());
+        let refusal = phone.device.write(&mut phone.disk, call);
+        assert_eq!(refusal, Err(DeviceError::OverLimit(tally.into())));
+        assert!(phone.disk.0 == before && phone.device.status().saved == 0);
+        assert_eq!(phone.device.holder().level(id(tally), &key).up, 0);
+    }
 }
 
 #[test]
