@@ -16,7 +16,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A cap once seemed to take 32 s to spread among 1,000 edges](cap-lag-of-32-s.md)
 - [A carrier showed a batch that its keepers would never count](carried-batch-behind-a-gap.md)
 - [Keepers overlook a carrier's lost sum while other ledgers count](carriers-lost-sum.md)
-- [Open: an edge that has caught up gives phones no edit to carry](caught-up-edge-gave-no-edits-to-carry.md)
+- [An edge that had caught up gave phones no edit to carry](caught-up-edge-gave-no-edits-to-carry.md)
 - [A refused write showed once the phone could read its tally](check-passed-over-unreadable-tallies.md)
 - [`check` and `apply` passed mistakes in silence](check-was-silent.md)
 - [A wiped edge waited for data that only makes downloads smaller](checkpoints-delay-catching-up.md)

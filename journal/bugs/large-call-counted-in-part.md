@@ -16,5 +16,5 @@ The second took 76 KB, the least that held the call above, and a link had to las
 
 **Cost.** A round trip for each piece, and up to 32 MB at an edge. An edge that restarts is sent them again, and behind a load balancer each edge may be. An edge of `2c0f1acd` takes no pieces, so there a write of up to 1 MB needs a link and a proxy that carry all of it.
 
-**What is left.** A call beyond one batch, or beyond its role's limits, still counts operation by operation: `known_issue_a_call_that_fits_in_no_batch_counts_in_pieces`. Keepers copy, count and fold single batches, and edges of `2c0f1acd` refuse a larger one.
-It needs writes that span batches in the ledgers, and a rule for how a role's limits bind them.
+**A call beyond one batch, or beyond its role's limits,** went on counting operation by operation, and is now refused: `a_call_that_fits_in_no_batch_is_refused_and_changes_nothing`. That breaks a game which makes such calls, at the moment of the call and with advice.
+The other way needs writes that span batches in the ledgers, and a rule for how a role's limits bind them.
