@@ -47,3 +47,8 @@ That also has the entries from before the mending and those in the damaged frame
 **A page of 64 updates.** A checksum for each write would help only against damage within a sector. Each write would also need its place's hash, which doubles its size. A second copy of the page costs the same, and outlives a lost sector.
 
 **Tests.** `damage_to_the_log_costs_at_most_the_last_write_and_says_so` and `damage_to_one_copy_of_each_page_costs_no_write_even_twice`.
+
+## What is forced
+
+An independent check judged three claims. A row that is joined with an unlisted one is a stop. A view that follows a clock back is one only across a reboot: within a boot, the edge's time and the boot clock would tell, and that is not built.
+A clone of a whole machine is not forced, since each write could have a random name. That would be an entry for each write for good, so it is listed as a choice.
