@@ -298,7 +298,8 @@ impl State {
         }
         let (start, app, identity) = (store.start(), self.app.clone(), self.token.identity.clone());
         let birthmark = store.birthmark();
-        let open = |disk: &mut dyn Storage| Core::open_folder(app, &identity, start, birthmark, disk);
+        let open =
+            |disk: &mut dyn Storage| Core::open_folder(app, &identity, start, birthmark, disk);
         let mut core = Box::new(self.commit(Commit::WhenThereIsRoom, open)??);
         self.keep_spare(&core);
         self.queues.reset().for_each(|relation| core.watch(relation));

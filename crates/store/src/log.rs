@@ -121,7 +121,8 @@ pub(crate) fn frames_cut_off(log: &[u8]) -> Vec<Frame<'_>> {
     let mut salts = (0..frames.len()).filter(|&at| is_sound(at)).map(|at| &frames[at][8..16]);
     let mut seen = BTreeSet::from_iter(log.get(16..24));
     let Some(salt) = salts.find(|&salt| !seen.insert(salt)) else { return Vec::new() };
-    let is_of_this_round = |at: usize| frames[at][8..12] == salt[..4] || frames[at][12..16] == salt[4..];
+    let is_of_this_round =
+        |at: usize| frames[at][8..12] == salt[..4] || frames[at][12..16] == salt[4..];
     let first = (intact_log_bytes(log) as usize).saturating_sub(HEADER_BYTES) / FRAME_BYTES;
     let ends_a_commit = |&at: &usize| is_of_this_round(at) && frames[at][4..8] != [0; 4];
     let end = (first..frames.len()).rfind(ends_a_commit).map_or(first, |last| last + 1);

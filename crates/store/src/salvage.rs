@@ -42,7 +42,8 @@ impl<'a> Wreck<'a> {
     /// replaces the damaged page, and nothing is lost. If not, the next open finds a part that is older than
     /// the rest. For that case it returns the entries from before, and those in the pages.
     pub fn mend_log(self) -> Result<Strays, StoreError> {
-        let log = fs::read(log::path(self.folder)).map_err(StoreError::at(log::path(self.folder)))?;
+        let log =
+            fs::read(log::path(self.folder)).map_err(StoreError::at(log::path(self.folder)))?;
         self.cut_log()?;
         self.mend_head()?;
         let (_, MemoryStorage(before)) = self.read()?;

@@ -241,8 +241,13 @@ fn damage_to_the_log_costs_at_most_the_last_write_and_says_so() {
         let phone = if is_told { open_beside(&cluster, "witness") } else { first };
         let phone = phone.unwrap_or_else(|error| panic!("byte {at}: {error}"));
         let kept = phone.undelivered(driftwood::WriteId(0)).unwrap().len();
-        let is_right = kept == 70 && (is_late(at) || !is_told) || is_late(at) && kept == 69 && is_told;
-        assert!(is_right, "byte {at} of {}, sector: {is_sector}, leaves {kept}, told: {is_told}", sound.len());
+        let is_right =
+            kept == 70 && (is_late(at) || !is_told) || is_late(at) && kept == 69 && is_told;
+        assert!(
+            is_right,
+            "byte {at} of {}, sector: {is_sector}, leaves {kept}, told: {is_told}",
+            sound.len()
+        );
     }
 }
 

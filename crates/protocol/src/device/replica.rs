@@ -6,9 +6,17 @@ use driftwood_flow::{App, Changes, Claims, Holder, Key, RelationId, TallyOp};
 use driftwood_lattice::{Lattice, Level};
 
 use super::{
-    DeviceError, Stage, Status, WriteId, allowance, days::Clock, grants::{self, Grant}, local_levels,
-    losses::Losses, own_levels::OwnLevel, record::DeviceRecord, salvage::note_subscription,
-    tokens::SavedTokens, unreflected::UnreflectedLedgers, writes::Writes,
+    DeviceError, Stage, Status, WriteId, allowance,
+    days::Clock,
+    grants::{self, Grant},
+    local_levels,
+    losses::Losses,
+    own_levels::OwnLevel,
+    record::DeviceRecord,
+    salvage::note_subscription,
+    tokens::SavedTokens,
+    unreflected::UnreflectedLedgers,
+    writes::Writes,
 };
 use crate::{
     Caller, Cell, LedgerId, OpenError, Start, Storage, Update, WriterId,
@@ -182,7 +190,8 @@ impl Device {
         let is_change = !levels.is_empty();
         if !updates.is_empty() {
             for (&tally, grants) in &grants {
-                let fits = |it: &Grant| allowance::fit_together(&self.app, tally, &updates, it.limits);
+                let fits =
+                    |it: &Grant| allowance::fit_together(&self.app, tally, &updates, it.limits);
                 if !grants.iter().any(fits) {
                     return Err(DeviceError::OverLimit(self.app[tally].name.clone()));
                 }

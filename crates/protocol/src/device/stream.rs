@@ -287,7 +287,8 @@ impl Stream {
 
     /// If the last page is lost, but not an earlier version of it, gives up only what that lacks.
     fn end_at_last_sound_version(&mut self, disk: &mut dyn Storage, strays: &Strays) {
-        let ends = self.versions(disk, self.head.seq.saturating_sub(1), strays).map(|page| page.end());
+        let ends =
+            self.versions(disk, self.head.seq.saturating_sub(1), strays).map(|page| page.end());
         let within = ends.filter(|end| (self.safe..=self.head.seq).contains(&end.seq));
         if let Some(end) = within.max_by_key(|end| end.seq).filter(|end| end.seq < self.head.seq) {
             (self.head, self.open) = (end, false);
@@ -295,7 +296,12 @@ impl Stream {
     }
 
     /// The sound versions of the page at `seq`: on `disk`, and then among the `strays`.
-    fn versions(&self, disk: &mut dyn Storage, seq: u64, strays: &Strays) -> impl Iterator<Item = Page> + use<> {
+    fn versions(
+        &self,
+        disk: &mut dyn Storage,
+        seq: u64,
+        strays: &Strays,
+    ) -> impl Iterator<Item = Page> + use<> {
         let key = self.page_key(seq);
         let keys = [key.clone(), spare_key(&key)];
         let mut records = Vec::from_iter(keys.iter().filter_map(|key| disk.get(key)));

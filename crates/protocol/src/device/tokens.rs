@@ -88,7 +88,13 @@ impl SavedTokens {
     }
 
     /// Notes that the updates after the first `saved` are made under `identity`, by a game with `app`.
-    pub fn note_write(&mut self, disk: &mut dyn Storage, app: &App, identity: &Identity, saved: u64) {
+    pub fn note_write(
+        &mut self,
+        disk: &mut dyn Storage,
+        app: &App,
+        identity: &Identity,
+        saved: u64,
+    ) {
         let game = file_of_game(app.digest());
         if !self.0.last().is_some_and(|last| last.is_only_of(game) && last.is_like(identity)) {
             self.push(disk, identity, saved, Some(game));
@@ -136,7 +142,13 @@ impl SavedTokens {
     }
 
     /// Without the `game` that makes the writes, the token is only assumed.
-    fn push(&mut self, disk: &mut dyn Storage, identity: &Identity, after: u64, game: Option<VersionId>) {
+    fn push(
+        &mut self,
+        disk: &mut dyn Storage,
+        identity: &Identity,
+        after: u64,
+        game: Option<VersionId>,
+    ) {
         let (role, text) = (identity.role.clone(), identity.token.clone());
         let (claims_digest, is_assumed) = (identity.claims.digest(), game.is_none());
         let files = BTreeSet::from_iter(game);

@@ -23,7 +23,8 @@ impl Writes {
     /// One call's updates, as one write. `None` if they fit in no batch.
     pub fn of_call(updates: Vec<Update>) -> Option<Self> {
         let count = updates.len();
-        let fits = Updates::pack(&updates).len() == count && wire::size(&updates) <= STORED_BYTES_MAX;
+        let fits =
+            Updates::pack(&updates).len() == count && wire::size(&updates) <= STORED_BYTES_MAX;
         fits.then(|| Self { continued: (1..=count).map(|place| place < count).collect(), updates })
     }
 

@@ -28,7 +28,8 @@ fn no_commit_succeeds_once_the_database_its_log_or_the_folder_is_removed_or_repl
             machine.copy("edge", "copy");
             fs::rename(machine.path(name), machine.path("gone")).unwrap();
             if is_replaced {
-                fs::rename(machine.path(&name.replace("edge", "copy")), machine.path(name)).unwrap();
+                fs::rename(machine.path(&name.replace("edge", "copy")), machine.path(name))
+                    .unwrap();
             }
             for _ in 0..2 {
                 store.put(b"c", b"3");

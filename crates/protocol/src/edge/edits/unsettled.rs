@@ -105,7 +105,13 @@ impl Unsettled {
             EncryptedEdit::overhead_bytes(&dots) + padded(&predecessors, &bytes).len();
         self.bytes += encrypted_bytes;
         self.kept.merge(&dots);
-        self.edits.push_back(Recent { dots, predecessors, bytes, encrypted_bytes, encrypted: None });
+        self.edits.push_back(Recent {
+            dots,
+            predecessors,
+            bytes,
+            encrypted_bytes,
+            encrypted: None,
+        });
         while let Some(oldest) = self.edits.pop_front_if(|_| self.bytes > self.bytes_max) {
             self.bytes -= oldest.encrypted_bytes;
             self.kept = self.kept.difference(&oldest.dots);
