@@ -296,8 +296,8 @@ impl State {
         if !store.start().vouched && spare.is_some_and(|it| Core::is_behind_spare(store, &it)) {
             return Err(OpenError::Damaged("record of the device").into());
         }
-        let (start, app, identity) = (store.start(), self.app.clone(), self.token.identity.clone());
-        let birthmark = store.birthmark();
+        let (start, birthmark) = (store.start(), store.birthmark());
+        let (app, identity) = (self.app.clone(), self.token.identity.clone());
         let open =
             |disk: &mut dyn Storage| Core::open_folder(app, &identity, start, birthmark, disk);
         let mut core = Box::new(self.commit(Commit::WhenThereIsRoom, open)??);
