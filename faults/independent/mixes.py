@@ -103,6 +103,7 @@ class Phones(Mix):
         twin.token = original.token
         twin.fault("copied", original=original.name)
         original.resume()
+        twin.pass_for_an_image()
         twin.start()
         self.faults.copies[twin] = twin.snapshot()[0], 0  # Older ones are another subject's.
         yield

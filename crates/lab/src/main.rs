@@ -34,6 +34,9 @@ enum Command {
     Flow(Passed),
     /// Measures gossip, lag and healing among a thousand edges' cores, on a virtual clock.
     Gossip(driftwood_lab::gossip::Options),
+    /// Makes a copy of a phone's files pass for an image of its disk.
+    #[command(hide = true)]
+    Image(driftwood_lab::image::Options),
     /// Plays a workload against real edges, and checks every answer.
     Load(driftwood_lab::load::Options),
     /// Runs one edge of a load.
@@ -76,6 +79,7 @@ fn main() -> anyhow::Result<()> {
         Command::AuditPhone(options) => driftwood_lab::audit::serve_phone(&options),
         Command::Crowd(options) => driftwood_lab::crowd::run(&options),
         Command::Gossip(options) => driftwood_lab::gossip::run(&options),
+        Command::Image(options) => driftwood_lab::image::run(&options),
         Command::Load(options) => driftwood_lab::load::run(&options),
         Command::Edge(options) => driftwood_lab::load::cluster::serve(&options),
         Command::Compare(_) | Command::Flow(_) | Command::Tables(_) => run_comparison(),

@@ -53,13 +53,13 @@ fn a_full_disk_fails_the_write_and_nothing_else() {
     let phone = cluster.phone("a");
     play(&phone, 10);
     phone.set_disk_bytes_max(Some(100_000)).unwrap();
-    let too_many = vec![Write::add("plays", 1, 1); 100_000];
+    let too_many = vec![Write::add("plays", 1, 1); 50_000];
     assert!(matches!(phone.write(&too_many), Err(Error::Store(StoreError::Full))));
     assert_eq!(phone.value("plays", 1).unwrap(), Value::Int(10));
 
     play(&phone, 1);
     phone.set_disk_bytes_max(None).unwrap();
-    phone.write(&too_many).unwrap();
+    (0..2).for_each(|_| _ = phone.write(&too_many).unwrap());
     assert!(phone.sync().unwrap().safe);
     assert_eq!(phone.status().unwrap().writers, 1);
     cluster.assert_count(100_011);

@@ -127,7 +127,7 @@ impl Device {
         birthmark: u64,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
-        let (key, birthmark) = (Space::Device.key(&[b"birthmark"]), birthmark.to_le_bytes());
+        let (key, birthmark) = (Self::birthmark_key(), birthmark.to_le_bytes());
         let is_the_same = disk.get(&key).map(|earlier| earlier == birthmark);
         let vouched = start.vouched && is_the_same != Some(false);
         let device = Self::open(app, identity, Start { vouched, ..start }, disk)?;
@@ -135,6 +135,11 @@ impl Device {
             disk.put(&key, &birthmark);
         }
         Ok(device)
+    }
+
+    /// Where [`Self::open_folder`] notes the birthmark.
+    pub fn birthmark_key() -> Vec<u8> {
+        Space::Device.key(&[b"birthmark"])
     }
 
     /// Makes all of `writes`, or none. Later ones see earlier ones. Those to local tallies get no id.
