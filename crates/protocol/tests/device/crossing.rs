@@ -178,7 +178,7 @@ fn an_edit_that_came_beside_a_difference_is_not_carried_past_what_it_rests_on() 
 
     let edits = Visitor::new(1, vec!["gated"]).given(&mut scene, 0);
     visitor.hand_over(&mut scene, 2, edits);
-    let rows = scene.cluster.edge(2).replica().catalog().table(id("items")).len();
+    let rows = scene.cluster.edge(2).replica().read(id("items")).len();
     assert_eq!(rows, 2, "half of the write shows");
 }
 
