@@ -44,9 +44,15 @@ A `chmod` or `chown` of the lock costs one mark. A snapshot of a whole disk or m
 **The log.** Its sound frames behind the damage now go into the database. Most pages are written again by the next commit, so as a rule the result is whole, and the witness says so. If an old page stands, the manifest's sum shows it, and a salvage follows.
 That also has the entries from before the mending and those in the damaged frames, so it is never worse than the cut that it replaces.
 
-**A page of 64 updates.** A checksum for each write would help only against damage within a sector. Each write would also need its place's hash, which doubles its size. A second copy of the page costs the same, and outlives a lost sector.
+**Test.** `damage_to_the_log_costs_at_most_the_last_write_and_says_so`.
 
-**Tests.** `damage_to_the_log_costs_at_most_the_last_write_and_says_so` and `damage_to_one_copy_of_each_page_costs_no_write_even_twice`.
+**A page of 64 updates is still open.**
+
+| Option | Verdict |
+|---|---|
+| Store each page twice | Built, and taken out again by the commit "Store a phone's outbox once". It doubled the outbox: 50,000 adds no longer fitted beside a download under the same `disk_bytes_max`, and 200 adds outgrew three pages of the database, so that a truncation cost 100 where it had cost none. |
+| A checksum for each write | Not built. It helps only against damage within a sector, and a page is about one sector. The writes behind the damage also need their place's hash, which the lost write is part of. So each write would grow from about 7 bytes to 19. |
+| Copies in a file of their own, unsynced, as the spare is | Not built. It keeps the database's size and its one fsync, and looks best. The file must be emptied as writes fold, and as days close. |
 
 ## What is forced
 

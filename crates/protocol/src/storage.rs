@@ -96,7 +96,7 @@ pub(crate) enum Space {
     Spool = 50,
     /// Where they are exported to.
     Destination = 51,
-    /// Second copies of a device's record and outbox. They sort far from the first, so they are on other pages.
+    /// The second copy of a device's record. It sorts far from the first, so it is on another page.
     SpareRecord = 60,
 }
 

@@ -17,7 +17,7 @@ fn a_huge_batch_goes_in_pieces_over_one_connection_and_its_bytes_are_reported() 
     let cluster = Cluster::running(1);
     let (phone, relay) = (cluster.phone("a"), Relay::to(&cluster.url(0)));
     phone.set_edges([&relay.url]).unwrap();
-    let write = play(&phone, 300_000);
+    let write = (0..30).map(|_| play(&phone, 10_000)).max().unwrap();
     let mut unsent = Vec::new();
     let report = phone.sync_with_progress(|progress| unsent.push(progress.unsent)).unwrap();
 

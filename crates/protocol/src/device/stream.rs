@@ -1,8 +1,7 @@
 //! One writer's sequence of updates, and the pages on disk that hold its unfolded tail.
 //!
 //! Invariant: `folded <= safe <= head.seq`, each lies between two writes, and every page from the one
-//! that holds `folded` on is on disk. Each page is stored twice, far apart, and only a salvage reads the
-//! second. Cost: a write rewrites both copies of one page; no update is kept in memory.
+//! that holds `folded` on is on disk. Cost: a write rewrites one page; no update is kept in memory.
 
 use serde::{Deserialize, Serialize};
 
@@ -75,7 +74,7 @@ impl Stream {
             let mut page = self.page_at(disk, self.head.seq)?;
             let end = writes.updates.len().min(done + PAGE_UPDATES as usize - page.len());
             page.extend(writes, done..end);
-            put_page(disk, &self.page_key(self.head.seq), &page.encode());
+            disk.put(&self.page_key(self.head.seq), &page.encode());
             self.head = writes.updates[done..end].iter().fold(self.head, Mark::after);
             done = end;
         }
@@ -177,7 +176,7 @@ impl Stream {
     pub fn fold(&mut self, disk: &mut dyn Storage, folded: u64) {
         let folded = folded.clamp(self.folded, self.head.seq);
         for page in self.folded / PAGE_UPDATES..folded / PAGE_UPDATES {
-            delete_page(disk, &self.page_key(page * PAGE_UPDATES));
+            disk.delete(&self.page_key(page * PAGE_UPDATES));
         }
         self.folded = folded;
         self.safe = self.safe.max(folded);
@@ -188,17 +187,15 @@ impl Stream {
         let mut head = self.head;
         let mut visit = |key: &[u8], page: &[u8]| {
             if let Some(page) = Page::decode(page)
-                && key[1..] == self.page_key(page.base.seq)[1..]
+                && key == self.page_key(page.base.seq)
                 && page.end().seq > head.seq
             {
                 head = page.end();
             }
         };
-        for prefix in [self.prefix(), spare_key(&self.prefix())] {
-            disk.scan(&prefix, &mut visit);
-            for (key, pages) in strays.iter().filter(|(key, _)| key.starts_with(&prefix)) {
-                pages.iter().for_each(|it| visit(key, it));
-            }
+        self.scan_pages(disk, &mut visit);
+        for (key, pages) in strays {
+            pages.iter().filter(|_| key.starts_with(&self.prefix())).for_each(|it| visit(key, it));
         }
         self.head = head;
     }
@@ -210,7 +207,7 @@ impl Stream {
         // An old record knows nothing of later pages, and would give their write ids out again.
         let (end, mut unknown) = (self.page_key(self.head.seq + PAGE_UPDATES - 1), Vec::new());
         self.scan_pages(disk, &mut |key, _| unknown.extend((*key >= *end).then(|| key.to_vec())));
-        unknown.iter().for_each(|key| delete_page(disk, key));
+        unknown.iter().for_each(|key| disk.delete(key));
         self.end_at_last_sound_version(disk, strays);
         if self.safe < self.head.seq {
             let safe_pages = self.folded / PAGE_UPDATES..self.safe / PAGE_UPDATES;
@@ -225,7 +222,7 @@ impl Stream {
         let places = (first..self.head.seq).step_by(PAGE_UPDATES as usize);
         let (sound, damaged): (Vec<_>, _) =
             places.partition(|&seq| self.recover_page(disk, seq, strays));
-        damaged.iter().for_each(|&seq| delete_page(disk, &self.page_key(seq)));
+        damaged.iter().for_each(|&seq| disk.delete(&self.page_key(seq)));
         let page = |&after: &u64| Run { after, last: self.head.seq.min(after + PAGE_UPDATES) };
         let mut head = None;
         for sound in Runs::from_iter(sound.iter().map(page)).iter() {
@@ -252,10 +249,10 @@ impl Stream {
     fn truncate(&self, disk: &mut dyn Storage, run: Run, end: u64) -> Option<Mark> {
         let last = (run.after < end).then(|| self.page_at(disk, end - 1).ok()).flatten();
         for seq in (end.next_multiple_of(PAGE_UPDATES)..run.last).step_by(PAGE_UPDATES as usize) {
-            delete_page(disk, &self.page_key(seq));
+            disk.delete(&self.page_key(seq));
         }
         let last = last?.truncated(end);
-        put_page(disk, &self.page_key(end - 1), &last.encode());
+        disk.put(&self.page_key(end - 1), &last.encode());
         Some(last.end())
     }
 
@@ -282,7 +279,7 @@ impl Stream {
     fn recover_page(&self, disk: &mut dyn Storage, seq: u64, strays: &Strays) -> bool {
         let key = self.page_key(seq);
         let sound = self.versions(disk, seq, strays).find(|it| self.is_whole(it, seq));
-        sound.map(|page| put_page(disk, &key, &page.encode())).is_some()
+        sound.map(|page| disk.put(&key, &page.encode())).is_some()
     }
 
     /// If the last page is lost, but not an earlier version of it, gives up only what that lacks.
@@ -303,9 +300,8 @@ impl Stream {
         strays: &Strays,
     ) -> impl Iterator<Item = Page> + use<> {
         let key = self.page_key(seq);
-        let keys = [key.clone(), spare_key(&key)];
-        let mut records = Vec::from_iter(keys.iter().filter_map(|key| disk.get(key)));
-        records.extend(keys.iter().filter_map(|key| strays.get(key)).flatten().cloned());
+        let mut records = Vec::from_iter(disk.get(&key));
+        records.extend(strays.get(&key).into_iter().flatten().cloned());
         let pages = records.into_iter().filter_map(|record| Page::decode(&record));
         pages.filter(move |page| page.base.seq == seq - seq % PAGE_UPDATES)
     }
@@ -323,7 +319,7 @@ impl Stream {
 
     /// Removes what is left of a stream that is closed and folded.
     pub fn erase(&self, disk: &mut dyn Storage) {
-        [self.prefix(), spare_key(&self.prefix())].iter().for_each(|it| disk.delete_prefix(it));
+        disk.delete_prefix(&self.prefix());
     }
 
     /// The page in which the update after `seq` lies, or will lie.
@@ -350,19 +346,4 @@ impl Stream {
     fn page_key(&self, seq: u64) -> Vec<u8> {
         [&self.prefix()[..], &(seq / PAGE_UPDATES).to_be_bytes()].concat()
     }
-}
-
-/// Where the second copy of the page under `key` is.
-fn spare_key(key: &[u8]) -> Vec<u8> {
-    Space::SpareRecord.key(&[&key[1..]])
-}
-
-fn put_page(disk: &mut dyn Storage, key: &[u8], page: &[u8]) {
-    disk.put(key, page);
-    disk.put(&spare_key(key), page);
-}
-
-fn delete_page(disk: &mut dyn Storage, key: &[u8]) {
-    disk.delete(key);
-    disk.delete(&spare_key(key));
 }

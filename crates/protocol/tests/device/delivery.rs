@@ -58,7 +58,7 @@ fn lost_replies_and_roaming_count_nothing_twice() {
 #[test]
 fn a_huge_batch_goes_in_pieces_and_resumes_after_a_restart() {
     let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
-    phone.show(1, 230_000);
+    (0..23).for_each(|_| _ = phone.show(1, 10_000));
     let mut session = phone.device.begin_sync();
     phone.exchange(&mut cluster, 0, &mut session);
     phone.exchange(&mut cluster, 0, &mut session);
@@ -74,7 +74,7 @@ fn a_huge_batch_goes_in_pieces_and_resumes_after_a_restart() {
 fn long_keys_are_cut_into_batches_by_their_bytes() {
     let (mut cluster, mut phone) = (Cluster::new(1), Phone::with_role("a", "importer"));
     let vote = |n| (id("votes"), format!("{n:0500}").as_str().into(), TallyOp::Add(-1));
-    phone.device.write(&mut phone.disk, (0..10_000).map(vote)).unwrap();
+    (0..10_000).for_each(|n| _ = phone.device.write(&mut phone.disk, [vote(n)]).unwrap());
     assert!(phone.sync(&mut cluster, 0).safe);
     assert!(phone.requests >= 5);
 }
@@ -99,7 +99,7 @@ fn what_was_safe_is_sent_again_when_both_its_disks_are_lost() {
 #[test]
 fn a_later_piece_is_not_safe_while_an_earlier_one_is_not() {
     let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
-    phone.show(1, 60_000);
+    (0..6).for_each(|_| _ = phone.show(1, 10_000));
     let mut session = phone.device.begin_sync();
     cluster.cut_off.insert(0);
     phone.exchange(&mut cluster, 0, &mut session);

@@ -13,23 +13,8 @@ use crate::{
     phone::Phone,
 };
 
-/// The first byte of the keys of a device's pages, and of their second copies.
-const OUTBOX: [u8; 2] = [17, 60];
-
-/// Salvages `phone` after damage to the pages with these `numbers` in each of the `spaces`.
-fn damage_pages(phone: &mut Phone, spaces: &[u8], numbers: &[usize]) -> bool {
-    let mut disk: MemoryStorage = phone.disk.clone();
-    for &space in spaces {
-        let stored = disk.0.iter_mut().filter(|(key, _)| key[0] == space && key.len() > 1);
-        let damaged = stored.enumerate().filter(|(page, _)| numbers.contains(page));
-        damaged.for_each(|(_, (_, value))| value.clear());
-    }
-    let (identity, strays) = (&phone.identity, Strays::new());
-    let salvaged = Device::salvage(APP.clone(), identity, STORAGE_VERSION, disk, &strays, None);
-    let salvaged = salvaged.unwrap();
-    phone.restore(&salvaged.disk);
-    salvaged.has_lost_writes
-}
+/// The first byte of the keys of a device's pages.
+const OUTBOX: u8 = 17;
 
 impl Phone {
     /// Adds 1 to each of `campaigns`, in one call.
@@ -101,25 +86,18 @@ fn a_call_that_fits_in_no_batch_is_refused_and_changes_nothing() {
 }
 
 #[test]
-fn damage_to_one_copy_of_each_page_costs_no_write_even_twice() {
-    let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("a"));
-    (0..200).for_each(|_| _ = phone.show(1, 1));
-    for space in [OUTBOX[0], OUTBOX[1], OUTBOX[0]] {
-        assert!(!damage_pages(&mut phone, &[space], &[0, 1, 2, 3]));
-    }
-    phone.drain(&mut cluster, 0);
-    assert_eq!((cluster.settled_count(1), phone.device.status().in_doubt), (200, 0));
-    assert!(!phone.disk.0.keys().any(|key| OUTBOX.contains(&key[0]) && key.len() > 1));
-}
-
-#[test]
 fn damage_to_any_pages_costs_just_the_writes_that_reach_into_them() {
     let lengths = [3, 70, 1, 54, 200, 2, 54, 5, 130];
     let pages = lengths.iter().sum::<usize>().div_ceil(64);
     for damaged in (0..pages).flat_map(|first| (first..pages).map(move |second| [first, second])) {
         let (mut cluster, mut phone) = (Cluster::new(1), Phone::new("a"));
         let ends = Vec::from_iter((0..).zip(lengths).map(|(key, n)| phone.show(key, n).0 as usize));
-        damage_pages(&mut phone, &OUTBOX, &damaged);
+        let mut disk: MemoryStorage = phone.disk.clone();
+        let stored = disk.0.iter_mut().filter(|(key, _)| key[0] == OUTBOX).enumerate();
+        stored.filter(|(page, _)| damaged.contains(page)).for_each(|(_, (_, value))| value.clear());
+        let (identity, strays) = (&phone.identity, Strays::new());
+        let salvaged = Device::salvage(APP.clone(), identity, STORAGE_VERSION, disk, &strays, None);
+        phone.restore(&salvaged.unwrap().disk);
         (0..8).for_each(|_| _ = phone.sync(&mut cluster, 0));
         cluster.run(2000);
         for (key, (end, length)) in (0..).zip(ends.into_iter().zip(lengths)) {
