@@ -4,6 +4,8 @@
 
 use std::{
     net::TcpStream,
+    path::Path,
+    process::{Child, Command, Stdio},
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -34,10 +36,10 @@ pub struct Served {
     pub agent: Agent,
     pub operator: Profile,
     link: Arc<ClientConfig>,
+    _remover: Child,
 }
 
 impl Served {
-    /// The folder is removed at once: the server keeps its open files, and leaves nothing behind.
     fn start(edges: u16) -> Self {
         let root = tempfile::tempdir().unwrap();
         let (app, cluster) = (root.path().join("app.sql"), root.path().join("cluster"));
@@ -49,7 +51,8 @@ impl Served {
         let server = Server::start(&ServeOptions { app, cluster, witness, ..Default::default() });
         let operator = Profile::load(&folder.operator_profile_path()).unwrap();
         let link = Arc::new(link_config(&folder, edges - 1));
-        Self { server: server.unwrap(), agent: agent(&operator), operator, link }
+        let _remover = remove_at_exit(&root.keep());
+        Self { server: server.unwrap(), agent: agent(&operator), operator, link, _remover }
     }
 
     /// A connection to the port for other edges.
@@ -59,6 +62,13 @@ impl Served {
         let tls = ClientConnection::new(self.link.clone(), "localhost".try_into().unwrap());
         StreamOwned::new(tls.unwrap(), socket)
     }
+}
+
+/// Starts a shell that removes `folder` once this process has ended, even in a crash.
+fn remove_at_exit(folder: &Path) -> Child {
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"read -r _; rm -rf "$0""#]).arg(folder);
+    shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
 }
 
 fn agent(profile: &Profile) -> Agent {

@@ -54,6 +54,7 @@ pub struct Store {
     room: Option<Room>,
     /// Of the database's file, before the log was folded in.
     length_at_open: u64,
+    birthmark: u64,
     /// The id of the database's last commit.
     database_head: Option<u128>,
     redo: RedoLog,
@@ -159,6 +160,7 @@ impl Store {
             _guard,
             room: None,
             length_at_open,
+            birthmark: witness.birthmark(),
             database_head,
             redo,
             is_redo_declared: false,
@@ -202,7 +204,7 @@ impl Store {
 
     /// The same at each start, and another in any copy of the files. A change of their owner or mode changes it too.
     pub fn birthmark(&self) -> u64 {
-        self.witness.birthmark()
+        self.birthmark
     }
 
     /// What a server should warn of, if its witness is not on a second volume.

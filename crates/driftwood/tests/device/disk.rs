@@ -608,5 +608,6 @@ fn a_device_whose_folder_is_removed_saves_nothing_more() {
     for _ in 0..2 {
         assert!(matches!(phone.add("plays", 1, 1), Err(Error::Store(StoreError::Io { .. }))));
     }
+    assert_eq!(phone.value("plays", 1).unwrap(), Value::Int(10));
     assert!(!cluster.path("a").exists());
 }
