@@ -44,7 +44,7 @@ A `chmod` or `chown` of the lock costs one mark. A snapshot of a whole disk or m
 **The log.** Its sound frames behind the damage now go into the database. Most pages are written again by the next commit, so as a rule the result is whole, and the witness says so. If an old page stands, the manifest's sum shows it, and a salvage follows.
 That also has the entries from before the mending and those in the damaged frames, so it is never worse than the cut that it replaces.
 
-**Test.** `damage_to_the_log_costs_at_most_the_last_write_and_says_so`.
+**Test.** `damage_to_the_log_costs_at_most_the_last_writes_and_says_so`.
 
 **A page of 64 updates is still open.**
 

@@ -237,7 +237,7 @@ fn without_a_witness_a_damaged_log_is_reported_once_and_every_write_is_delivered
 }
 
 #[test]
-fn damage_to_the_log_costs_at_most_the_last_write_and_says_so() {
+fn damage_to_the_log_costs_at_most_the_last_writes_and_says_so() {
     let cluster = Cluster::stopped(1);
     let sound = log_of_70_writes(&cluster);
     let is_late = |at: usize| at + 8 * 4096 > sound.len();
@@ -258,8 +258,10 @@ fn damage_to_the_log_costs_at_most_the_last_write_and_says_so() {
         let phone = if is_told { open_beside(&cluster, "witness") } else { first };
         let phone = phone.unwrap_or_else(|error| panic!("byte {at}: {error}"));
         let kept = phone.undelivered(driftwood::WriteId(0)).unwrap().len();
+        // Each write has one frame, and a sector reaches into two.
+        let least = 69 - usize::from(is_sector);
         let is_right = kept == 70 && (is_late(at) || is_sector || !is_told)
-            || is_late(at) && kept == 69 && is_told;
+            || is_late(at) && least <= kept && is_told;
         assert!(
             is_right,
             "byte {at} of {}, sector: {is_sector}, leaves {kept}, told: {is_told}",
