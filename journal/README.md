@@ -85,7 +85,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [exact-counts-test-review](exact-counts-test-review.md): whether the tests that the counting redesign changed are as strict as before
 - [exact-counts-check](exact-counts-check.md): the promises about counts, checked on real processes by someone who wrote none of it
 - [crates](crates.md): the simulator, the comparisons and the HTTP types apart, and one test kit
-- [ci](ci.md): which steps share the machine, where the minutes go, and what a small machine skips
+- [ci](ci.md): who gets which cores, where the minutes go, and what a small machine skips
 - [only-the-product](only-the-product.md): what was removed as unused, what stays, and where migrations live
 - [edge-messages](edge-messages.md): messages between edges that can grow, and a rolling upgrade under load
 - [oldest-release](oldest-release.md): serving nothing older than `c662031f`, and testing old data without old programs

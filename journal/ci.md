@@ -1,40 +1,66 @@
-# A shorter CI, and tests on a small machine
+# A short CI whose verdict does not depend on load
 
-CI took 23 minutes on a fresh machine with 32 cores. It must stay under 25, and the aim was 12, with no test dropped or loosened. **The aim is not met:** the estimate is now 18.
-The rule was that a flaky run is worse than a slow one, so nothing that judges by the clock gets more company than it had.
+CI took 25 to 40 minutes on 32 cores, and two landings were lost over one or two fault cases. The aim is under 15 minutes from a cold build, with no test dropped or loosened.
+No case had its own cores, all shared one disk's syncs, and an edge changes its answers once it is a second late. With 533 cases, a flake in 800 fails half of all runs.
 
 ## Where the time went
 
-"Before" is a run with everything built, in seconds. The first row is what is left of the 23 minutes after that run's 867 s.
-"After" is **an estimate from the critical path**: the only machine at hand had a load of 100 to 250 from other work. Each run now ends with its steps' times, so the next fresh run gives the real column.
+| Step, each after the last | Minutes |
+|---|---|
+| Builds, lints and the tests that only compute, side by side | 5.5, and more for two old releases |
+| Other test programs, one at a time: `timed` 269 s, `stories` 74, `cli` 38, `lab` 32, the comparisons 27, `sdk` 20 | 8.7 |
+| 133 scripted cases, eight at a time | 3.7 |
+| 400 case files, twelve at a time, by name | about 11 |
 
-| Step | Before | After | |
-|---|---|---|---|
-| Packages, scripts' lints, format, lints, documentation, test build, release build | about 510, in turn | about 330, with the next row | side by side |
-| Tests that only compute: protocol's `device` 42, `download` 13, `ledger` 12; the simulator 30; `sql` 9, `flow` 4; `lattice` 8 | 119 | | side by side, longest first, once the tests are built |
-| `timed` | 269 | 269 | alone |
-| `stories` | 74 | 74 | alone |
-| `cli` | 38 | 38 | alone |
-| `lab` | 32 | 32 | alone |
-| The comparisons | 27 | 27 | alone |
-| `sdk` | 20 | 20 | alone |
-| `edge` 14, the library's `device` 10, `store` 3, and the rest | 50 | 50 | alone |
-| Doc examples | 10 | 10 | alone |
-| 132 fault cases, eight at a time | 223 | 223 | alone |
+The first attempt had made only the first row parallel, on the rule that nothing which judges by the clock may get more company. Own cores keep that rule, and need no turns.
 
-## What was done
+## The cases
 
-- **Two phases.** The first has all that a busy machine cannot fail. The second starts when the last of that has ended and its files are on the disk.
-- **Cargo locks its folder,** so lints and documentation build in `target/lints`. That compiles the build scripts and macros a second time. The release build and the planted bugs had their own locks already.
-- **A program shares the machine only if it is listed.** A new one runs alone. Listing whole crates without IO was the first idea, and wrong: a unit test of `LIKE` in `flow` asserts a duration.
-- **nginx, Redis, PostgreSQL and the fault cases' programs** were installed in the middle of the tests, with every core idle. They are now installed during the builds.
+512 cases were played on the release `c662031f`, **each on one core**, eight at a time, while builds ran at the lowest priority on the same cores. They took 7,968 s, and 2,449 s of CPU.
+511 had the right verdict, and every open bug showed. The other could not be played, since the load tool wants a core of its own. The guess had been that clusters of six to 24 edges would fail on one core.
 
-## What was not done
+| Choice | Why |
+|---|---|
+| One core for 463 cases; two for 30 that kept one half busy; three or four for 20 | About 11,000 core-seconds. Four cores took `backup-under-load-holds-half-a-write` from 119 s to 25, and the random histories gained nothing |
+| Four for the cases that hold many connections | An edge has one network thread on one or two cores, so those would have tested less. The other cases now meet fewer races between an edge's threads, and more preemption |
+| Two for a case that is not in the table | A new case then runs with slack, and a forgotten line costs only time |
+| Strictly longest first: the head of the queue waits for its cores | A core comes free about every second. To let others pass would starve the wide cases |
+| An ext4 image in memory for each | It takes 46 ms to make. A tmpfs would turn off the witness's syncs. Syncs are now nearly free, so only a case that injects a slow disk has one |
 
-- **One nextest queue** was not tried. It gives each test a process, so the locks by which `timed` and the comparisons take turns would silently stop working, and the order of tests on real processes would change.
-- **Disjoint cores in place of those locks.** The second phase alone is 12 minutes, so the aim needs this. Ten tests of `timed` take turns, at about 20 s each; four at a time would save about 150 s.
-  They would share one disk, though, and its syncs count against the 5 s that they judge. It needs many runs on a quiet machine first.
-- **More fault cases at once, or the longest first.** They sum to 1,634 s, so no order of eight at a time beats 204 s, against 223. Sixteen at a time would save 110 s, and halve each one's cores.
+## The rest
+
+- **Test programs run beside the cases,** three at a time on 32 cores, each on four. They hand their cores to the cases when they are done. They keep the real disk, which the cases have left.
+  A fixed split was simpler, but leaves 12 cores idle whenever the two sides' times drift apart.
+- **What only computes runs under `SCHED_IDLE`,** and the test build at nice 19. The cases use a third of their cores, so this fills the rest. A phase of its own would cost its whole time.
+  The price: other programs on the machine starve those steps. That costs time and no verdict.
+- **A program shares cores only if it is listed.** Listing whole crates without IO was wrong: a unit test of `LIKE` asserts a duration.
+- **One nextest queue** was not tried. It gives each test a process, so the locks by which `timed` takes turns would silently stop working.
+
+## The cold build
+
+The release build is the critical path. On ten cores of a machine with a load over 100, it took 886 s:
+
+| | Until |
+|---|---|
+| Dependencies. OpenSSL's `make` got one job in ten from cargo, and the edge waited for it. The generators of bindings held the rest for minutes, in thin LTO | 600 s |
+| The edge, and the lab's library | 680 s |
+| Thin LTO of `driftwood`, `driftwood-lab` and `driftwood-handset` | 886 s |
+
+So the build now links only what the cases run, and does not optimise the generators. The chores' own build, which all else waits for, went from 56 s to 18 without optimisation, on a machine as busy.
+Lints and the planted bugs' types use that profile too, since they built macros, SQLite and OpenSSL optimised and never ran the last two. Those gains were not timed by themselves.
+Thin LTO stays, though it is about a third of the build: the cases should run what is shipped.
+
+## Checks that were taken back
+
+| | Outcome |
+|---|---|
+| No run played the controls | `cargo xtask test --controls`. All 377 passed on `c662031f`, in 4,986 s of cases. The scripted cases and the random histories have none |
+| The command's tests deleted the warning "may not be current" | A read now waits until it is current. 19 tests had met the warning. Two reads must be right at once, and judge their first answer: at an edge that starts alone, and with a token |
+| Restarts lost nothing only "one by one" | The words were meant for "no read or write waits". `restart-at-once-loses-a-write` passes on `c662031f`, so the promise is whole again |
+| `full-spool-is-never-exported` took any rows, if enough | It wants exactly the safe adds, and the write in doubt whole or absent |
+| `write-of-9-mb-is-refused` read its limit from the documents | It wants the write taken, and reads it back |
+| `two-phones-of-one-player-erase-each-others-pieces` was a race | Its bug showed in ten runs of ten, once by 1%. Four pairs must now each get through, and it is no race |
+| Other races | `phone-carries-an-edit-past-its-token` showed in 11 runs of 11, and the other three in their one run. Why they ever passed is not traced, so they stay races |
 
 ## Two cores, no root, a tmpfs
 
@@ -43,9 +69,3 @@ The guess was that two cores would fail many. They failed none: `cli` passed in 
 What failed was the lab, which refuses a folder where a sync is free: all of `timed`, both comparisons of servers, and twelve tests of `lab`. Those are now skipped there, by name and with the reason.
 Letting them run on a tmpfs was the other option, but they would pass while testing less than their names say. The Kotlin test failed too, because Maven needs a home folder and `nobody` has none.
 On a disk, as root, those same tests passed on two cores: `timed` in 598 s, the comparisons in 50 s, and those of `lab` in 86 s. So nothing is skipped for want of cores.
-
-## What was run
-
-The new command was run twice, as root without namespaces and with those two folders on a tmpfs, so without the release build, `timed` or the fault cases. At a load of 100 to 250 its first phase
-had not ended after nine minutes, and was stopped with 303 of the simulator's 325 tests passed. Its second phase, run apart at a load of about 100, passed in 262 s; the same programs took 230 s before, on a quieter machine.
-Neither says anything about a fresh machine. The whole command has not been run as a user who is not root, nor where a package was missing.

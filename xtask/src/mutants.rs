@@ -71,7 +71,8 @@ pub fn run(names: &[String]) -> Result<()> {
 pub fn check_types() -> Result<()> {
     let copy = shell::root().join("target/mutants");
     write_copy(&copy, plant(&load()?)?)?;
-    let mut check = cargo("check --locked --package driftwood-cli --package driftwood-lab");
+    let mut check =
+        cargo("check --locked --profile chores --package driftwood-cli --package driftwood-lab");
     shell::run(check.current_dir(&copy).env("CARGO_TARGET_DIR", copy.join("target")))
 }
 
