@@ -201,7 +201,7 @@ impl LedgerReport {
         } else if self.lost > 0 {
             format!(
                 "Totals that include it have outlived their writes, and hide its next {} counts. \
-                 Devices are told that those are in doubt. It ends when the counts pass the totals.",
+                 Those are safe, and are exported. It ends when the counts pass the totals.",
                 self.lost
             )
         } else {

@@ -174,9 +174,6 @@ pub(crate) struct Batch {
     pub body: Bytes,
     /// The edits of tables that its writes made too, which must not outlive it, nor it them. Empty for a device's.
     pub edits: Bytes,
-    /// The orphaned totals that this copy is too late to explain: see `edge/ledger/loss/unproven.rs`.
-    /// Empty unless a keeper was short of some total when a client brought the batch.
-    pub under: Bytes,
 }
 
 /// A batch in a [`Stamp`](crate::Stamp), whose form clients keep.
@@ -197,7 +194,7 @@ pub(crate) mod in_stamp {
 
 impl Batch {
     pub fn new(id: BatchId, chain: u32, body: Bytes) -> Self {
-        Self { id, chain, body, edits: Bytes::new(), under: Bytes::new() }
+        Self { id, chain, body, edits: Bytes::new() }
     }
 
     /// Stamps `updates`, whose encoding is `body`, from `base` on.
@@ -237,7 +234,7 @@ impl Batch {
 
     /// What it takes on a disk or a link, besides its name.
     pub fn bytes(&self) -> usize {
-        self.body.len() + self.edits.len() + self.under.len()
+        self.body.len() + self.edits.len()
     }
 
     /// The place before the first update.

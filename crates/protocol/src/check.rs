@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::VersionId;
 
 /// A digest of which disks a cluster has. It is another after any of them is wiped, restored or retired,
-/// and whenever a total that outlived such a disk has hidden a later update.
+/// and soon after a total that outlived such a disk may have hidden a later update.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch(#[serde(with = "postcard::fixint::le")] pub(crate) u64);
 

@@ -84,7 +84,7 @@ pub(crate) enum Space {
     Checkpoints = 20,
     /// The totals heard since those in `Tree` were stored.
     Heard = 21,
-    /// The totals of several ledgers that late updates must not explain.
+    /// Contested totals. Only versions before 11 wrote them.
     Contests = 29,
     /// The bounds that an edge's own readers see, beyond its totals.
     Overlay = 30,

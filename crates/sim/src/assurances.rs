@@ -138,38 +138,28 @@ impl World {
         Ok(())
     }
 
-    /// A phone may doubt a write only if its ledger is sealed, or a clone has written under its
-    /// writer, or a lost total may hide it or a later one.
+    /// A phone may doubt a write only if its ledger is sealed, or a clone has written under its writer.
     pub fn check_new_doubts(&mut self, number: usize) -> Result<()> {
         let phone = &self.phones[number];
         let doubted = phone.claims_at(Stage::InDoubt..=Stage::InDoubt);
         for &at in doubted.difference(&phone.folder.doubted) {
             let claim = &self.record.claims[at];
             let stamp = claim.stamp().context("a phone's write has a stamp")?;
-            let (mut is_cloned, mut is_hidden) = (false, false);
+            let mut is_cloned = false;
             for (number, other) in self.record.claims.iter().enumerate() {
-                if let Some(theirs) = other.stamp().filter(|it| it.writer == stamp.writer) {
+                if other.stamp().is_some_and(|it| it.writer == stamp.writer) {
                     is_cloned |= !phone.folder.wrote.contains(&number);
-                    // Doubt is kept for a writer's updates up to the end of a write, and not for each.
-                    let may_be_hidden = self.record.may_be_under_a_lost_total(other);
-                    is_hidden |=
-                        may_be_hidden && (stamp.seq <= theirs.seq || other.write == claim.write);
                 }
             }
             is_cloned &= self.record.forked.contains(&claim.writer);
             let is_sealed =
                 phone.folder.knows_seal && self.record.sealed.is_none_or(|it| it == stamp.ledger);
             ensure!(
-                is_sealed || is_cloned || is_hidden,
+                is_sealed || is_cloned,
                 "phone {number} doubts {:?} for no reason",
                 claim.effect
             );
-            let mut edges = self.edges.iter().filter_map(|node| node.process.as_ref());
-            let event = "batches_under_lost_totals";
-            let is_noted = self.paths.contains_key(event)
-                || edges.any(|it| it.edge.status(0).events.contains_key(event));
-            let has_other_doubt =
-                !is_sealed || is_cloned && phone.device.status().forks > 0 || is_hidden && is_noted;
+            let has_other_doubt = !is_sealed || is_cloned && phone.device.status().forks > 0;
             let claim = &mut self.record.claims[at];
             // A clone's doubt excuses nothing: only a stamp that is really shared does.
             claim.is_in_doubt |= is_sealed;

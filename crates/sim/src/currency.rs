@@ -7,13 +7,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Result, ensure};
-use driftwood_lattice::Lattice;
+use driftwood_lattice::{Lattice, Level};
 use driftwood_protocol::{EdgeId, LedgerId, Millis};
 
 use super::{
     assurances::FRESH_MS,
     holdings::raised,
-    record::{Effect, Reading, Record},
+    record::{Claim, Effect, Place, Reading, Record},
+    spread::DISKS,
     world::World,
 };
 
@@ -29,6 +30,8 @@ struct Sight {
     reading: Reading,
     /// The adds that were on its disk. A fork's need not count.
     adds: Vec<(LedgerId, Effect)>,
+    /// Those of them that three disks held.
+    spread: Vec<(LedgerId, Effect)>,
 }
 
 impl Shown {
@@ -38,11 +41,25 @@ impl Shown {
                 && it.spread.holders.contains(&seat)
                 && !record.forked.contains(&it.writer)
         });
-        let adds = held.filter_map(|it| Some((it.stamp()?.ledger, it.effect))).collect();
-        self.0.push_back(Sight { at: now, reading, adds });
+        let add = |it: &Claim| Some((it.stamp()?.ledger, it.effect));
+        let spread = held.clone().filter(|it| it.spread.holders.len() >= DISKS).filter_map(add);
+        let (spread, adds) = (spread.collect(), held.filter_map(add).collect());
+        self.0.push_back(Sight { at: now, reading, adds, spread });
         while self.0.get(1).is_some_and(|it| it.at + FRESH_MS <= now) {
             self.0.pop_front();
         }
+    }
+
+    /// The totals that a keeper of `ledger` had shown at `time`, as far as three disks held their adds.
+    pub fn published(&self, ledger: LedgerId, time: Millis) -> BTreeMap<Place, Level> {
+        let Some(Sight { spread, reading, .. }) = self.at(time) else { return BTreeMap::new() };
+        let adds = spread.iter().filter(|it| it.0 == ledger).map(|it| it.1);
+        let mut totals = raised(BTreeMap::new(), adds);
+        for (&place, total) in &mut totals {
+            let shown = reading.level(place);
+            *total = Level { up: total.up.min(shown.up), down: total.down.min(shown.down) };
+        }
+        totals
     }
 
     fn at(&self, time: Millis) -> Option<&Sight> {
@@ -110,6 +127,8 @@ impl World {
             );
             judged += 1;
         }
+        let is_split = self.check_counts_of_its_side(id, since, is_sound)?;
+        *self.paths.entry("current_sides_judged").or_default() += u64::from(is_split);
         *self.paths.entry("current_edges_judged").or_default() += judged;
         Ok(())
     }

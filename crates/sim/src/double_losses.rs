@@ -108,12 +108,12 @@ impl World {
         self.inject(Fault::PhoneRestored, other, number, 0)
     }
 
-    /// Adds 1 on each phone, once all agree. A total may hide those adds, but
-    /// the cluster can know that by then. So the count must rise by those that it calls safe.
+    /// Adds 1 on each phone, once all agree. The count must rise by those that are called safe, less
+    /// what a lost total stood above the books.
     fn count_what_is_called_safe(&mut self, place: Place, edge: EdgeId) -> Result<()> {
         let (add, first) = ((place.0, place.1, TallyOp::Add(1)), self.record.claims.len());
         let count = |world: &Self| anyhow::Ok(world.read_edge(edge)?.levels[&place].up);
-        let before = count(self)?;
+        let before = count(self)?.min(self.in_books(place));
         for number in 0..self.phones.len() {
             self.write_on_phone(number, add)?;
         }

@@ -374,9 +374,6 @@ impl World {
     fn release(&mut self, from: EdgeId, output: Output) -> Result<()> {
         match output {
             Output::Send { is_batches: true, .. } if self.network.drops_batches => {}
-            Output::Send { to, message, .. } if self.network.drops_shares => {
-                self.transmit((from, to), &super::network::without_shares(&message)?)
-            }
             Output::Send { to, message, .. } => self.transmit((from, to), &message),
             Output::Reply { id, response } => {
                 response.iter().try_for_each(|response| self.check_reply(from, id, response))?;

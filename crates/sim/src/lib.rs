@@ -32,6 +32,7 @@ mod schema;
 #[cfg(test)]
 mod scripts;
 mod seals;
+mod sides;
 mod slices;
 mod spread;
 mod tokens;

@@ -4,8 +4,6 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftwood_protocol::{EdgeId, Millis};
-use driftwood_wire::edge::Envelope;
-use prost::Message;
 use rand::RngExt;
 
 use super::{
@@ -35,8 +33,8 @@ pub(super) struct Network {
     cuts: BTreeMap<Route, u32>,
     /// Batches are lost, while gossip gets through.
     pub drops_batches: bool,
-    /// Totals arrive without their shares, as those of a long report or an earlier release do.
-    pub drops_shares: bool,
+    /// When a message last arrived by each route.
+    pub heard_at: BTreeMap<Route, Millis>,
     /// Routes that lose every message of more than so many bytes.
     pub chokes: BTreeMap<Route, usize>,
     /// Routes on which a script holds messages back.
@@ -63,11 +61,6 @@ impl Network {
             self.cuts.entry(*route).and_modify(|cuts| *cuts = cuts.saturating_sub(1));
         }
     }
-}
-
-pub(super) fn without_shares(message: &Bytes) -> anyhow::Result<Bytes> {
-    let envelope = Envelope { shares: Vec::new(), ..Envelope::decode(&message[1..])? };
-    Ok([&message[..1], &envelope.encode_to_vec()].concat().into())
 }
 
 impl World {

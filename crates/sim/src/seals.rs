@@ -221,7 +221,7 @@ impl World {
         self.add_and_count_at(edges, 0)
     }
 
-    /// The same, but a lost total that a status reports may hide up to `hidden_max` adds that are not called safe.
+    /// The same, but a lost total that a status reports may hide up to `hidden_max` adds.
     fn add_and_count_at(&mut self, edges: &[EdgeId], hidden_max: usize) -> Result<()> {
         self.run_for(8000)?;
         let (tally, key) = (relation("impressions"), 0);
@@ -237,11 +237,10 @@ impl World {
             self.write_at(edge, write, false);
         }
         self.run_for(8000)?;
-        let may_be_hidden =
-            |it: &&Claim| it.told < Told::Safe && self.record.may_be_under_a_lost_total(it);
-        let unsafe_adds =
+        let may_be_hidden = |it: &&Claim| self.record.may_be_under_a_lost_total(it);
+        let hidden =
             self.record.claims[first..][..edges.len()].iter().filter(may_be_hidden).count();
-        let least = expected - lost.unwrap_or(0).min(unsafe_adds.min(hidden_max) as u64);
+        let least = expected - lost.unwrap_or(0).min(hidden.min(hidden_max) as u64);
         let expected = count(self, edges[0])?.clamp(least, expected);
         for edge in self.layout.edges() {
             let shown = count(self, edge)?;

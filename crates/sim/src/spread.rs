@@ -18,7 +18,7 @@ use super::{
     world::World,
 };
 
-const DISKS: usize = 3;
+pub(super) const DISKS: usize = 3;
 
 /// Where one update of a tally is, and has been.
 #[derive(Debug, Default)]
@@ -169,8 +169,17 @@ impl World {
         Ok(())
     }
 
+    /// What the books of all ledgers have counted of the rising half of a key.
+    pub fn in_books(&self, place: Place) -> u64 {
+        let cell = Cell { tally: place.0, lane: Lane::Up, key: key_of(place) };
+        let edges = || self.layout.edges().filter_map(|it| self.edge(it));
+        let in_book = |ledger| edges().filter_map(|it| it.counted(ledger, &cell)).max();
+        self.layout.ledgers().filter_map(in_book).sum()
+    }
+
     /// Once edges agree, each count has all that the books hold. If it has more, it has outlived its
     /// writes. The status of their own ledger must say so, and by how much unless it is sealed.
+    /// It may exceed the books by no more than those writes, and no status may call another total lost.
     pub fn judge_totals(&self, edges: &[&Edge], reading: &Reading) -> Result<()> {
         for edge in self.layout.edges() {
             self.check_shows_only_what_has_spread(edge, reading)?;
@@ -180,6 +189,12 @@ impl World {
             let most = reported.entry(book.id).or_default();
             *most = (book.lost + book.uncounted).max(*most);
             sealed.extend(book.sealed.then_some(book.id));
+            ensure!(
+                book.lost == 0
+                    || self.record.claims.iter().any(|it| self.record.may_be_outlived(it)),
+                "ledger {} calls a total lost, though none has outlived its writes",
+                book.id
+            );
         }
         let adds = self.record.claims.iter().filter(|it| matches!(it.effect, Effect::Adds(..)));
         for place @ (tally, key) in BTreeSet::from_iter(adds.filter_map(|it| it.effect.place())) {
@@ -200,6 +215,15 @@ impl World {
                     it.effect.place() == Some(place) && self.record.may_be_outlived(it)
                 };
                 let outlived = self.record.claims.iter().filter(is_outlived);
+                let amount = |it: &Claim| match it.effect {
+                    Effect::Adds(_, added) => added.lane(lane),
+                    _ => 0,
+                };
+                let lost: u64 = outlived.clone().map(amount).sum();
+                ensure!(
+                    shown <= in_books + lost,
+                    "{name}[{key}] is {shown}, but the books hold {in_books}, and only {lost} were lost"
+                );
                 let own = BTreeSet::from_iter(outlived.filter_map(|it| Some(it.stamp()?.ledger)));
                 if own.is_disjoint(&sealed) {
                     excess += shown - in_books;

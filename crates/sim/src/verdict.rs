@@ -175,7 +175,11 @@ impl World {
         let Some(agreement) = before.filter(is_unchanged) else { return Ok(now.cloned()) };
         for number in 0..self.phones.len() {
             let phone = &self.phones[number];
-            if phone.current_from >= Some(agreement.since) {
+            // One that has added to a lost total is reset only after its keeper's next review.
+            let mut wrote = phone.folder.wrote.iter().map(|&it| &self.record.claims[it]);
+            if phone.current_from >= Some(agreement.since)
+                && !wrote.any(|it| self.record.may_be_under_a_lost_total(it))
+            {
                 // A sync that is still open may have folded some, and not yet brought the counts.
                 let mut on_the_way = phone.on_the_way();
                 on_the_way.extend(phone.were_on_the_way.iter().filter(|_| phone.is_syncing));

@@ -235,7 +235,11 @@ impl World {
             Event::Message(route, message) if self.reaches_ghost(route) => {
                 self.run_ghost(route.0, message)
             }
-            Event::Message((_, to), _) | Event::Request(to, ..) => self.arrive(to, event),
+            Event::Message(route @ (_, to), _) => {
+                self.network.heard_at.insert(route, self.now);
+                self.arrive(to, event)
+            }
+            Event::Request(to, ..) => self.arrive(to, event),
             Event::Wake(edge) => self.run_edge(edge)?,
             Event::Reply(id, response) => self.conclude(id, Some(response))?,
             Event::GiveUp(id) => self.conclude(id, None)?,

@@ -509,7 +509,6 @@ impl CatchUp {
         for folded in std::mem::take(&mut answer.ledgers) {
             state.ledgers.adopt(from, folded, &mut state.tree, io);
         }
-        state.ledgers.hear_proofs(&answer.proofs, &mut state.tree.cells, io.disk);
         if let Some(disk_incarnations) = &answer.disk_incarnations {
             state.roll_call.on_disk_incarnations(from, disk_incarnations, true, io);
             if self.is_founding && state.roll_call.has_a_predecessor() {
@@ -659,15 +658,11 @@ pub(super) fn answer(
         carried,
         next_carried,
         summaries: Vec::new(),
-        proofs: Vec::new(),
     };
-    // Totals come with the last page of batches. Ahead of those they would look lost, and the
-    // asker would hold back the rest of its backlog.
+    // Totals come with the last page of batches. Ahead of those they would look lost.
     if answer.next_carried.is_none() {
         let State { ledgers, tree, .. } = state;
         ledgers.show_all(tree);
-        ledgers.give_evidence(tree);
-        answer.proofs = ledgers.proofs_for(from);
         answer.totals = match answer.after_counts.is_empty() {
             true => tree.differences(&ask.totals),
             false => tree.recent_differences(&ask.totals),

@@ -64,12 +64,6 @@ impl Edge {
         let is_cut_off = self.links.alive(now).next().is_none();
         let has_totals = is_cut_off || !self.reports.ages.is_too_old(&self.state.tree.shape, now);
         has_totals
-            && self
-                .state
-                .ledgers
-                .hiding_since()
-                .is_none_or(|at| is_recent(Some(at), now + ROUND_MS))
-            && !self.state.tree.may_hide_old_adds(now)
             && self.currency.overdue(&self.neighbours, &self.links, now).next().is_none()
             && !self.lag.is_behind(now)
             && !self.outage.is_on()

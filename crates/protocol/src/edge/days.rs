@@ -146,7 +146,6 @@ impl Edge {
             ledgers.forget(&closed, &mut tree.cells, now);
             own_adds.forget(&closed);
             self.clients.forget(&closed);
-            self.orphan_watch.forget(&closed);
             self.lag.forget_sums();
         }
         edits.safe.close_days(agreed);

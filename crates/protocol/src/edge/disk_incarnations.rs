@@ -68,6 +68,12 @@ impl DiskIncarnations {
         self.0.values().any(|entry| entry.rank > 1)
     }
 
+    /// A digest of the disk incarnations that have replaced another, or 0 if there are none.
+    pub fn losses(&self) -> u64 {
+        let successors = self.0.values().filter(|it| it.rank > 1);
+        successors.fold(0, |all, it| mix(all, it.disk_incarnation))
+    }
+
     /// Puts an edge's own disk incarnation in its seat. A wiped edge cannot know the rank of its
     /// predecessor, so it does this again after each merge.
     pub fn insist_on(&mut self, seat: EdgeId, disk_incarnation: u64) {

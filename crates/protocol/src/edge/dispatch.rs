@@ -5,7 +5,6 @@ use bytes::Bytes;
 use super::{
     Edge, Io, Millis, State, catch_up, clients,
     message::{Answer, Envelope, Message, Topic},
-    tree::Explanation,
     wire::Decoded,
 };
 use crate::{EdgeId, Storage, WireError};
@@ -121,8 +120,7 @@ impl Edge {
             self.confirm_version(disk);
         }
         let is_understood = self.understands(&envelope);
-        let Envelope { era, mut message, resting, explanation, .. } = envelope;
-        let Explanation { evidence, shares } = explanation;
+        let Envelope { era, mut message, resting, .. } = envelope;
         // What an earlier run had may have gone with its disk. And a retired edge takes no batch.
         if resting.as_ref().is_some_and(|it| it.run != self.links.run() || self.is_retired()) {
             *self.counts.events.entry("totals_without_their_batches_dropped").or_default() += 1;
@@ -155,9 +153,6 @@ impl Edge {
         {
             return Ok(());
         }
-        tree.hear_evidence(message.totals(self.identity.seat, &tree.shape), &evidence);
-        tree.hear_shares(shares, io.disk);
-        ledgers.note_contests(tree);
         match message {
             Message::Hello(hello) => {
                 let is_first = io.links.hear_hello(from, &hello, now);
@@ -246,11 +241,11 @@ impl Edge {
                 ask.answer(from, || ledgers.backlog_of(ask.ledger), self.tuning.page_bytes, io)
             }
             Message::SpoolPage(page) => ledgers.on_spool_page(from, &page, io),
-            Message::OrphanedTotals(question) => ledgers.on_orphans(from, &question, tree, io),
-            Message::Evidence(answer) => ledgers.on_evidence(from, &answer, tree, io),
-            Message::Report(report) => {
-                self.reports.on_report(from, &report, !evidence.is_empty(), tree, io)
+            Message::OrphanedTotals(mut question) => {
+                question.accounts.iter_mut().for_each(|it| it.evidence = it.totals.clone());
+                io.send(from, Message::Evidence(question));
             }
+            Message::Report(report) => self.reports.on_report(from, &report, tree, io),
             Message::Compare(_) if io.links.is_sending(from, Topic::Totals) => {}
             Message::Compare(theirs) => {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))
@@ -302,7 +297,7 @@ impl Edge {
             Message::Growth(message) => self.clients.on_growth_message(from, message, io),
             Message::Lookup(lookup) => self.clients.on_lookup(from, lookup, &mut self.state, io),
             Message::Repair(message) => self.on_repair_message(from, message, now, disk),
-            Message::WantHello | Message::Charter(_) | Message::Unknown => {}
+            Message::WantHello | Message::Charter(_) | Message::Evidence(_) | Message::Unknown => {}
             Message::Challenge(session) => io.send(from, Message::Echo(session)),
             Message::Echo(session) => io.links.hear_echo(from, session),
             Message::Answer(answer) => {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use driftwood_lattice::{Dot, DotSet};
-use driftwood_wire::Features;
+use driftwood_wire::{Features, edge::Accounts};
 
 use super::{
     catch_up::Credit,
@@ -15,8 +15,8 @@ use super::{
     gather::Gathered,
     incarnation_history::Forebears,
     ledger::{
-        Accounts, FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position,
-        Proof, Summary, SummaryAsk, SummaryPage,
+        FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position, Summary,
+        SummaryAsk, SummaryPage,
     },
     links::{Places, Session, Silent},
     outage::Progress,
@@ -25,10 +25,10 @@ use super::{
     repair::RepairMessage,
     roll_call::CallStage,
     spool::{SpoolAsk, SpoolPage},
-    tree::{Buckets, Entries, Explanation, Node, Report, Shape, Watch},
+    tree::{Buckets, Entries, Node, Report, Watch},
 };
 use crate::{
-    Charter, EdgeId, LedgerId,
+    Charter, LedgerId,
     batch::{Batch, BatchId},
 };
 
@@ -43,8 +43,6 @@ pub(super) struct Envelope {
     pub message: Message,
     pub places: Places,
     pub resting: Option<Resting>,
-    /// Of the message's [totals](Message::totals).
-    pub explanation: Explanation,
 }
 
 /// Says that a message's totals count batches which are not known to be on three disks, but are on the receiver's.
@@ -173,9 +171,9 @@ pub(super) enum Message {
     /// The answer, with their names.
     StampsKept(Vec<Dot>),
 
-    /// "I was short of these totals of our ledger. Were you?"
+    /// From release `c662031f`, which calls no add under these totals safe until its mates have answered.
     OrphanedTotals(Accounts),
-    /// The answer.
+    /// The answer, which vouches for each of them in full.
     Evidence(Accounts),
 
     /// About giving a silent edge's ledgers to others.
@@ -290,8 +288,6 @@ pub(super) struct Answer {
     /// Where the next page begins, if there is one.
     pub next_carried: Option<BatchId>,
     pub summaries: Vec<(LedgerId, Summary)>,
-    /// For a mate, so that a roll call gathers evidence which rests on copies shown to several keepers.
-    pub proofs: Vec<Proof>,
 }
 
 #[derive(Debug)]
@@ -362,8 +358,10 @@ impl Message {
             Self::Lookup(message) => message.topic(),
             Self::Answer(_) => Some(Topic::Answer),
             Self::Stamps(_) => Some(Topic::Stamps),
-            Self::OrphanedTotals(question) => Some(Topic::OrphanedTotals(question.ledger)),
-            Self::Evidence(answer) => Some(Topic::Evidence(answer.ledger)),
+            Self::OrphanedTotals(question) => {
+                Some(Topic::OrphanedTotals(LedgerId(question.ledger as u16)))
+            }
+            Self::Evidence(answer) => Some(Topic::Evidence(LedgerId(answer.ledger as u16))),
             Self::Page { .. } => Some(Topic::Page),
             Self::Charter(_) => Some(Topic::Charter),
             Self::News(_) => Some(Topic::News),
@@ -378,27 +376,6 @@ impl Message {
             Self::Gathered(_) => Some(Topic::Gathered),
             Self::SpoolPage(page) => Some(Topic::Spool(page.ledger)),
             _ => None,
-        }
-    }
-
-    /// The totals in it that its `receiver` merges into the tree.
-    pub fn totals(&self, receiver: EdgeId, shape: &Shape) -> Vec<(Node, &Entries)> {
-        match self {
-            Self::Report(Report { node, entries, .. })
-            | Self::KeepTotals(_, node, entries)
-            | Self::Lookup(LookupMessage::Answer { totals: Some((node, entries)), .. }) => {
-                vec![(*node, entries)]
-            }
-            Self::Totals(totals)
-            | Self::Counted(_, totals)
-            | Self::Answer(Answer { totals, .. }) => {
-                totals.iter().map(|(node, entries)| (*node, entries)).collect()
-            }
-            Self::Have(_, holdings) => {
-                holdings.iter().filter_map(|it| it.totals_at(receiver, shape)).collect()
-            }
-            Self::OrphanedTotals(question) => question.totals().collect(),
-            _ => Vec::new(),
         }
     }
 

@@ -23,7 +23,6 @@ mod lag;
 mod ledger;
 mod links;
 mod message;
-mod orphan_watch;
 mod outage;
 mod outdated;
 mod own_adds;
@@ -64,7 +63,6 @@ pub(crate) use ledger::parse_batch_key;
 pub use ledger::{CellInDoubt, Doubts, StoredForm, StoredRun, stored_runs};
 use links::{Links, Neighbours, Silences};
 use message::Message;
-use orphan_watch::OrphanWatch;
 pub use outage::Outage;
 use own_adds::OwnAdds;
 use quorum::Quorum;
@@ -105,7 +103,6 @@ pub struct Edge {
     lag: Lag,
     currency: Currency,
     outage: Outage,
-    orphan_watch: OrphanWatch,
     clients: Clients,
     recipients: Recipients,
     repairs: Repairs,
@@ -224,7 +221,6 @@ impl Edge {
             lag: Lag::new(now),
             currency: Currency::default(),
             outage: Outage::default(),
-            orphan_watch: OrphanWatch::default(),
             clients: Clients::open(disk, now)?,
             recipients: Recipients::default(),
             repairs: Repairs::default(),

@@ -11,7 +11,7 @@
 //!
 //! The overlay is emptied once all its adds are folded. By then the keepers' totals have overtaken it,
 //! unless a prior counted writes that have since lost every copy, or that are across a split. So what they have
-//! not overtaken stays until no edge is silent. It may hide adds meanwhile, and the edge is then not current.
+//! not overtaken stays until no edge is silent. Meanwhile reads see the greater of the two.
 
 use std::collections::VecDeque;
 
@@ -305,7 +305,6 @@ impl OwnAdds {
         io: &mut Io,
     ) {
         tree.send_levels(io);
-        tree.measure_margins(io.now, io.disk);
         if !tree.has_overlay() || ledgers.awaits_overlaid() {
             return;
         }

@@ -1,7 +1,7 @@
 //! Gathering what every edge holds, so as to tell what is lost from what is only out of reach.
 //!
 //! Roll calls are numbered within an [epoch](super::disk_incarnations), and run only when a device's
-//! [`Check`](crate::Check) needs one. In each, an edge first passes on the
+//! [`Check`](crate::Check) needs one, or a total seems to have outlived its writes. In each, an edge first passes on the
 //! batches that it holds. It then [asks](super::catch_up) its mates for all that it lacks, and then,
 //! a level of the tree at a time, one edge of each sibling subtree that has gathered that whole
 //! subtree. At the root it has *completed* the call. So has any edge that has asked one which has.
@@ -133,6 +133,11 @@ impl RollCall {
     /// Which disk each seat has, as a digest.
     pub fn disks(&self) -> Epoch {
         self.disks
+    }
+
+    /// A digest of the disks that have been lost or given up, or 0 if there are none.
+    pub fn losses(&self) -> u64 {
+        self.disk_incarnations.losses() ^ self.losses ^ Charter::default().losses()
     }
 
     pub fn disk_incarnations(&self) -> &DiskIncarnations {

@@ -3,6 +3,7 @@
 use super::{
     Counts, Edge, Io, Links, Millis, Output, State,
     clients::Freshness,
+    ledger::Standpoint,
     tree::Step,
     tuning::{POLL_MS, SILENCE_MS},
 };
@@ -36,6 +37,7 @@ impl Edge {
         self.recover(turn);
         self.advance_requests(turn);
         self.replicate(turn);
+        self.review_shortfalls(turn);
         let changed = self.derive(turn);
         self.gossip(turn);
         let replies = self.reply(has_missed_writes, turn);
@@ -105,7 +107,6 @@ impl Edge {
         let State { ledgers, tree, own_adds, views, edits, .. } = &mut self.state;
         tree.settle(io.disk);
         own_adds.on_round(!self.silences.is_empty(), ledgers, tree, io);
-        ledgers.date_holds(io);
         ledgers.send_probes(io.now);
         ledgers.save_copies(io.disk);
         edits.news.on_round();
@@ -178,7 +179,6 @@ impl Edge {
         let catching_up = self.identity.catching_up;
         // The first answer brings the edits in bulk. After it, the wait for the rest may be long.
         let fetches = (!catching_up || self.catch_up.has_an_answer()) && !self.is_retired();
-        let is_new_round = turn.is_new_round;
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let State { ledgers, tree, edits, roll_call, .. } = &mut self.state;
         ledgers.poll(catching_up, tree, io);
@@ -186,25 +186,33 @@ impl Edge {
             edits.fetch(io);
         }
         edits.poll(&self.neighbours, io);
-        ledgers.watch_orphans(is_new_round, roll_call, tree, io);
+        ledgers.end_recovery_logs(roll_call, io);
+    }
+
+    /// Looks for totals that have outlived their writes.
+    fn review_shortfalls(&mut self, turn: &mut Turn) {
+        if !turn.is_new_round {
+            return;
+        }
+        let standpoint = Standpoint {
+            is_catching_up: self.identity.catching_up,
+            is_current: self.is_current(turn.now),
+            hears_all: self.silences.misses_none(&self.neighbours),
+        };
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        let State { ledgers, tree, roll_call, .. } = &mut self.state;
+        ledgers.review_shortfalls(standpoint, roll_call, tree, io);
     }
 
     /// Runs new edits and totals through the views.
     fn derive(&mut self, turn: &mut Turn) -> Option<Output> {
         let io = &mut turn.io(&mut self.links, &mut self.counts);
-        let State { ledgers, tree, own_adds, views, edits, roll_call, .. } = &mut self.state;
+        let State { ledgers, tree, own_adds, views, edits, .. } = &mut self.state;
         own_adds.release_levels(ledgers, tree, io.disk);
         if self.currency.poll(edits.safe.catalog().seen(), io.now) {
             views.refresh();
         }
-        let changed = views.step(edits, ledgers, tree, io.now);
-        // A total may have hidden some of a device's updates. A new epoch has it check its numbers again.
-        let has_hidden = ledgers.take_has_hidden();
-        if self.orphan_watch.poll(self.identity.catching_up, ledgers, tree) || has_hidden {
-            io.note("updates_perhaps_hidden");
-            roll_call.begin_epoch(io.disk);
-        }
-        changed
+        views.step(edits, ledgers, tree, io.now)
     }
 
     /// Reports its totals once a round or a wave, and notes how old those of others are.
@@ -215,13 +223,7 @@ impl Edge {
         self.reports.poll(tree, now);
         self.lag.poll(edits.seen(), io.links, now);
         let unproven_since = self.currency.late_since(&self.neighbours, io.links, now);
-        let late_since = self
-            .lag
-            .late_since(now)
-            .into_iter()
-            .chain(unproven_since)
-            .chain(ledgers.hiding_since())
-            .min();
+        let late_since = self.lag.late_since(now).into_iter().chain(unproven_since).min();
         self.reports.ages.poll(late_since, &self.neighbours);
         if is_new_round {
             ledgers.send_summaries(&self.neighbours, tree, io);
@@ -263,12 +265,11 @@ impl Edge {
     fn save_shown(&mut self, turn: &mut Turn) {
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let extent = self.state.extent();
-        let State { ledgers, tree, views, edits, incarnation_history, .. } = &mut self.state;
+        let State { ledgers, views, edits, incarnation_history, .. } = &mut self.state;
         edits.safe.save(io.disk);
         incarnation_history.save(extent, io.disk);
         views.save(edits, ledgers, io.disk);
-        tree.save_contests(io.disk);
-        ledgers.release_totals(tree, io);
+        ledgers.release_totals(io);
     }
 
     fn is_cut_off(&self, now: Millis) -> bool {

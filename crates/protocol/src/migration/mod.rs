@@ -14,6 +14,7 @@
 //! and the disks of versions 3 to 10 in `crates/fuzz/tests`. Versions 5 and 10 add records, which an earlier
 //! release would leave stale.
 
+mod lost_totals;
 pub(crate) mod old_overlay;
 pub(crate) mod old_summary;
 mod to_version_11;

@@ -6,7 +6,7 @@ use crate::{OpenError, Storage};
 type Step = fn(&mut dyn Storage) -> Result<(), OpenError>;
 
 /// In the order in which they run.
-pub(super) const STEPS: &[Step] = &[uncopied_set_lengths];
+pub(super) const STEPS: &[Step] = &[uncopied_set_lengths, super::lost_totals::migrate];
 
 /// A download from before `c662031f` has the only copy of its sets' lengths, and may be in any earlier
 /// folder. Copying them takes room, which a migration must not, so the device is only told to.

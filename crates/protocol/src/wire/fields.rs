@@ -9,20 +9,24 @@ use super::{Wire, WireError};
 /// Implements [`Wire`] for a struct, or a tuple, whose fields each go to the wire field of that name.
 ///
 /// A field may name a module here, which says how it travels: `id: needed`, `totals: opaque`.
+/// Wire fields that only earlier releases use follow as `unused { .. }`. They are sent empty, and ignored.
 macro_rules! fields {
     (($($member:ty),+) => $proto:path { $($field:ident $(: $how:ident)?),+ $(,)? }) => {
-        $crate::wire::fields!(@impl ($($member),+), $proto, [($($field),+)], $($field $($how)?),+);
+        $crate::wire::fields!(@impl ($($member),+), $proto, [($($field),+)], [], $($field $($how)?),+);
     };
-    ($type:ty => $proto:path { $($field:ident $(: $how:ident)?),+ $(,)? }) => {
-        $crate::wire::fields!(@impl $type, $proto, [Self { $($field),+ }], $($field $($how)?),+);
+    ($type:ty => $proto:path { $($field:ident $(: $how:ident)?),+ $(,)? } $(unused { $($unused:ident),+ })?) => {
+        $crate::wire::fields!(@impl $type, $proto, [Self { $($field),+ }], [$($($unused)+)?], $($field $($how)?),+);
     };
-    (@impl $type:ty, $proto:path, [$($whole:tt)+], $($field:ident $($how:ident)?),+) => {
+    (@impl $type:ty, $proto:path, [$($whole:tt)+], [$($unused:ident)*], $($field:ident $($how:ident)?),+) => {
         impl $crate::wire::Wire for $type {
             type Proto = $proto;
 
             fn to_wire(&self) -> Self::Proto {
                 let $($whole)+ = self;
-                Self::Proto { $($field: $crate::wire::fields$(::$how)?::write($field)),+ }
+                Self::Proto {
+                    $($field: $crate::wire::fields$(::$how)?::write($field),)+
+                    $($unused: Default::default(),)*
+                }
             }
 
             fn from_wire(proto: Self::Proto) -> Result<Self, $crate::WireError> {

@@ -74,7 +74,7 @@ fn with_a_backlog(edges: u16) -> Result<(World, Vec<Route>)> {
 }
 
 #[test]
-fn a_batch_under_many_orphaned_totals_costs_only_its_own_cells() -> Result<()> {
+fn a_batch_under_many_early_totals_costs_only_its_own_cells() -> Result<()> {
     let (mut world, routes) = with_a_backlog(4)?;
     world.run_for(5000)?;
     world.network.drops_batches = true;
@@ -84,9 +84,9 @@ fn a_batch_under_many_orphaned_totals_costs_only_its_own_cells() -> Result<()> {
 
     let backlog_bytes = world.status(A).ledgers[0].unfolded_bytes;
     let before = world.node(C).disk.written_bytes;
-    let passes_before = world.status(C).events["orphans_sought_in_all_totals"];
+    let passes_before = world.status(C).events["shortfalls_reviewed"];
     world.pile_up_at(C)?;
-    let passes = world.status(C).events["orphans_sought_in_all_totals"] - passes_before;
+    let passes = world.status(C).events["shortfalls_reviewed"] - passes_before;
     assert!(passes < BATCHES / 5, "{passes} passes over all the totals");
     assert_eq!(world.unfolded_at(C), BATCHES as usize);
     let written = world.node(C).disk.written_bytes - before;
@@ -166,7 +166,7 @@ fn a_keeper_recovers_from_each_fault_in_a_storm_with_little_more_work_than_its_m
         let [written, by_mate] = [C, B].map(|edge| world.node(edge).disk.written_bytes);
         let unfolded = world.unfolded_at(A);
         let status = world.status(C);
-        let passes = status.events["orphans_sought_in_all_totals"];
+        let passes = status.events["shortfalls_reviewed"];
         assert!(!status.catching_up && unfolded < 100, "{fault:?}: {unfolded} batches wait");
         assert!(
             written < 2 * by_mate,

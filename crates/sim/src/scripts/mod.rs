@@ -6,32 +6,32 @@ mod barrier;
 mod catching_up;
 mod changes;
 mod confirmed;
-mod contests;
 mod counts;
 mod days;
 mod dice;
+mod early_totals;
 mod excuses;
 mod export;
 mod gaps;
 mod healing;
 mod judges;
 mod losses;
+mod lost_totals;
 mod once_failed;
 mod order;
-mod orphans;
 mod own_adds;
 mod packs;
 mod pacts;
-mod passing;
 mod policies;
 mod removals;
 mod safe;
 mod sealed;
-mod shares;
+mod sides;
 mod slices;
 mod slow;
 mod staleness;
 mod stand_ins;
+mod sums;
 mod tables;
 mod third_copies;
 mod tokens;
@@ -82,6 +82,7 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "batches_counted_early",
         "batches_sent_to_stand_in",
         "catch_ups_checked",
+        "current_sides_judged",
         "foundings_overruled",
         "ledgers_adopted",
         "members_taken_back",
@@ -141,7 +142,9 @@ fn without_faults_a_sync_reflects_its_own_batch_and_all_that_is_five_seconds_old
     assert!(summary.paths.contains_key("fresh_totals_checked"));
     assert_eq!(summary.paths.get("syncs_while_behind"), None, "a sync was sent elsewhere");
     assert_eq!(summary.paths.get("syncs_perhaps_stale"), None, "a list was not called current");
-    assert_eq!(summary.paths.get("batches_held_back"), None, "a return waited for a total");
+    for path in ["roll_calls", "updates_perhaps_hidden"] {
+        assert_eq!(summary.paths.get(path), None, "an early total was taken for a lost one");
+    }
 }
 
 #[test]
@@ -192,10 +195,8 @@ fn settled(edges: u16) -> Result<World> {
 }
 
 /// The same with a tall tree, in which a total of several ledgers can arrive unexplained.
-fn settled_without_shares(edges: u16) -> Result<World> {
-    let mut world = settled_with(edges, Tuning { fan_out: 2, ..Tuning::default() })?;
-    world.network.drops_shares = true;
-    Ok(world)
+fn settled_tall(edges: u16) -> Result<World> {
+    settled_with(edges, Tuning { fan_out: 2, ..Tuning::default() })
 }
 
 fn settled_with(edges: u16, tuning: Tuning) -> Result<World> {

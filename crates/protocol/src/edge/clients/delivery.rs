@@ -29,9 +29,6 @@ pub(super) struct Delivery {
     answer: Option<Standing>,
     /// The totals that came with it.
     totals: Option<KeepersTotals>,
-    /// That keeper has said that a total may hide it.
-    is_held_back: bool,
-    recheck: Option<Recheck>,
     /// The last mark that a mate has given, of those above this keeper's.
     further: Option<Mark>,
     /// As of the last poll: whether this edge [would recover](would_recover) it.
@@ -48,13 +45,6 @@ struct KeepersTotals {
     /// When to send them to a member next, and how many have been tried.
     send_at: Millis,
     tries: usize,
-}
-
-/// The inquiry to repeat, while the keeper that has answered has not decided on a total.
-struct Recheck {
-    batch: Batch,
-    keeper: EdgeId,
-    at: Millis,
 }
 
 struct Inquiry {
@@ -78,7 +68,7 @@ pub(super) enum Reflection {
 /// How far a batch has come towards the counts that devices are sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Visibility {
-    /// No keeper has answered for it, or a total whose writes its keeper lacks may hide it.
+    /// No keeper has answered for it.
     Uncounted,
     /// It is counted, but only this disk has it.
     Withheld,
@@ -110,7 +100,7 @@ impl Delivery {
         // A new batch is on its way to the keepers, whose answers confirm it.
         let is_new = state.ledgers.is_lone(id);
         let (seek_at, seeks) = if is_new { (io.now + DETOUR_MS, 1) } else { (io.now, 0) };
-        let (answer, is_held_back, further, is_confirmed) = Default::default();
+        let (answer, further, is_confirmed) = Default::default();
         Self {
             id,
             forked,
@@ -120,8 +110,6 @@ impl Delivery {
             inquiry,
             answer,
             totals: None,
-            is_held_back,
-            recheck: None,
             further,
             is_confirmed,
             seek_at,
@@ -146,23 +134,14 @@ impl Delivery {
         }
         let further = answers.further.iter().find(|(id, _)| *id == self.id);
         self.further = further.map(|&(_, mark)| mark).or(self.further);
-        if self.inquiry.is_none() && self.recheck.is_none() {
+        if self.inquiry.is_none() {
             return;
         }
         if let Some(&(_, standing)) = answers.standings.iter().find(|(id, _)| *id == self.id) {
             self.answer = Some(standing);
             let in_doubt = answers.in_doubt.iter().find(|(id, _)| *id == self.id);
             self.in_doubt = in_doubt.map(|(_, runs)| runs.clone()).unwrap_or_default();
-            self.is_held_back = answers.held_back.contains(&self.id);
-            if let Some(Inquiry { batch, asked: Some((keeper, _)), .. }) = self.inquiry.take() {
-                self.recheck = Some(Recheck { batch, keeper, at: io.now + DETOUR_MS });
-            }
-            self.recheck.take_if(|_| !self.is_held_back);
-        } else if let Some(recheck) = self.recheck.as_mut().filter(|it| it.at <= io.now) {
-            recheck.at = io.now + DETOUR_MS;
-            if !io.links.is_clogged(recheck.keeper, io.now) {
-                ledgers.inquire(recheck.keeper, recheck.batch.clone());
-            }
+            self.inquiry = None;
         } else if let Some(inquiry) = &mut self.inquiry
             && inquiry.asked.is_none_or(|(_, until)| until <= io.now)
         {
@@ -202,10 +181,8 @@ impl Delivery {
     /// Whether the counts that devices are sent have this batch.
     pub fn visibility(&self, ledgers: &Ledgers) -> Visibility {
         let is_counted = match ledgers.speaks_for(self.id.ledger) {
-            true => !ledgers.may_have_lost_past(self.id.ledger) && !ledgers.may_be_hidden(self.id),
-            false => {
-                self.answer.is_some() && !self.is_held_back && ledgers.can_count(self.id.ledger)
-            }
+            true => !ledgers.may_have_lost_past(self.id.ledger),
+            false => self.answer.is_some() && ledgers.can_count(self.id.ledger),
         };
         match is_counted {
             true if ledgers.withholds(self.id) => Visibility::Withheld,
@@ -263,7 +240,6 @@ impl Delivery {
         let standing = own.filter(|_| ledgers.speaks_for(self.id.ledger)).or(self.answer);
         // Only a keeper can tell whether a sealed ledger has skipped some of it.
         let is_judged = standing.is_some() || !self.was_sealed;
-        let is_judged = is_judged && !self.is_held_back && !ledgers.may_be_hidden(self.id);
         let safe = self.is_confirmed && ledgers.can_count(self.id.ledger) && is_judged;
         // A device takes what is folded for safe.
         let folded_max = if safe { u64::MAX } else { self.id.after };
@@ -282,7 +258,7 @@ impl KeepersTotals {
             return;
         }
         let shape = &state.tree.shape;
-        // A keeper that heard totals ahead of their batch would search for that batch.
+        // At a keeper, totals that came ahead of their batch would hide other adds.
         let is_fit = |&edge: &EdgeId| {
             is_awaited(edge, state, io.links)
                 && shape.holds(edge, self.node)
@@ -298,9 +274,7 @@ impl KeepersTotals {
             io.note("totals_sent_to_member");
             let message = Message::KeepTotals(id, self.node, self.entries.clone());
             // As a rule they passed the barrier at the keeper, and need not wait for this edge's own ledgers.
-            // But evidence is attached only there.
-            let has_evidence = !state.tree.evidence_for([(self.node, &self.entries)]).is_empty();
-            match state.ledgers.has_heard_exposed(id.ledger) || has_evidence {
+            match state.ledgers.has_heard_exposed(id.ledger) {
                 true => io.links.send_totals(member, message),
                 false => io.send(member, message),
             }

@@ -114,7 +114,6 @@ pub(super) fn stamp(
             pace.admit(caller, price, state, io)?;
         }
         let home = state.ledgers.own_home(identity.stream.home);
-        let home = state.ledgers.clear_of_lost_totals(home, &packed, &mut state.tree);
         let (writer, base) = (identity.stream_to(home), identity.stream.mark);
         identity.stream.mark = packed.end(base);
         let batch = Batch::stamp(home, writer, base, &packed, body)?;

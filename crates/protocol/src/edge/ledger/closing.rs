@@ -14,6 +14,7 @@ impl Ledgers {
         self.seals.values_mut().for_each(|seal| *seal = seal.decoded_again(cells).into());
         self.former.forget(closed);
         self.barrier.forget(closed);
+        self.shortfalls.forget(closed);
         let given_up = self.given_up.values_mut().map(|it| &mut it.book);
         for book in self.books.values_mut().chain(given_up) {
             book.forget(closed);

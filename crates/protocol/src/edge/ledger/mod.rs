@@ -32,9 +32,10 @@ pub(super) use book::pending_log::{store_if_new, stored_batches};
 pub use loss::doubts::{CellInDoubt, Doubts};
 use loss::past::Past;
 use loss::sealing::Seal;
+use loss::shortfalls::Shortfalls;
+pub(super) use loss::shortfalls::Standpoint;
 pub(super) use loss::summary::{Summary, SummaryAsk};
 pub(super) use loss::summary_log::{Position, SummaryPage};
-pub(super) use loss::{orphans::Accounts, unproven::Proof};
 pub(super) use recovery::adoption::{FoldedAnswer, FoldedAsk};
 use recovery::given_up::GivenUp;
 pub(super) use recovery::given_up::MarksMessage;
@@ -89,8 +90,7 @@ pub(super) struct Ledgers {
     /// For each writer with an add in the tree's overlay that may not be folded yet, the end of its last.
     overlaid: BTreeMap<(LedgerId, WriterId), u64>,
     has_released: bool,
-    /// Whether a total may have hidden some updates since that was last asked.
-    has_hidden: bool,
+    shortfalls: Shortfalls,
     retry_queues: BTreeMap<EdgeId, RetryQueue>,
     recopies: VecDeque<Recopy>,
     /// What the next flush will send.
@@ -119,8 +119,6 @@ pub(super) struct Answers {
     pub standings: Vec<(BatchId, Standing)>,
     /// The totals in those answers, at the node through which this edge sees the batch's ledger.
     pub totals: Vec<(BatchId, Node, Entries)>,
-    /// Those of their batches that a total [may hide](loss::orphans).
-    pub held_back: Vec<BatchId>,
     /// The updates in those batches that a sealed ledger has in doubt.
     pub in_doubt: Vec<(BatchId, Runs)>,
     /// Mates' marks that are above this keeper's.
@@ -146,7 +144,6 @@ impl Ledgers {
             let mut book = Book::open(ledger, mates, tuning.retained_bytes, &mut tree.cells, io)?;
             book.seal = seals.get(&ledger).filter(|_| book.past == Past::Sealed).cloned();
             book.recount(&mut pending, tree, io.disk);
-            book.load_orphans(tree, io.disk)?;
             book.presume_bare();
             // If it is still catching up, it has forgotten whether a mate was in doubt too.
             book.third_copy.is_awaited = vouched;
@@ -179,7 +176,7 @@ impl Ledgers {
             former: Withheld::default(),
             overlaid: Self::load_overlaid(io.disk)?,
             has_released: false,
-            has_hidden: false,
+            shortfalls: Shortfalls::open(tree, io.disk)?,
             retry_queues: BTreeMap::new(),
             recopies: VecDeque::new(),
             offers: BTreeMap::new(),
@@ -286,9 +283,6 @@ impl Ledgers {
         io: &mut Io,
     ) -> bool {
         let id = batch.id;
-        if let Some(book) = self.books.get_mut(&id.ledger).filter(|_| from.is_some()) {
-            book.prove(id, &batch.under, &mut tree.cells, io.disk);
-        }
         let book = self.books.get(&id.ledger);
         let is_folded = book.is_some_and(|book| book.has_folded(id.writer, id.run()));
         let is_new = !id.run().is_empty() && !is_folded && !self.holds(id);
@@ -298,7 +292,6 @@ impl Ledgers {
         }
         self.spool_summarized(batch, updates, &mut tree.cells, io);
         if !is_new {
-            self.pending.get_mut(id).into_iter().for_each(|held| held.has_come_again = true);
             return forked;
         }
         let book = self.books.get(&id.ledger);
@@ -307,9 +300,6 @@ impl Ledgers {
         let is_alone =
             book.is_some_and(|it| it.mates.iter().all(|&m| !io.links.is_alive(m, io.now)));
         let stand_in_at = is_lone.then_some(io.now + if is_alone { 0 } else { DETOUR_MS });
-        let under = from.is_none().then(|| self.late_for(id.ledger, updates, tree));
-        let late = under.filter(|it| !it.is_empty()).map(|under| Batch { under, ..batch.clone() });
-        let batch = late.as_ref().unwrap_or(batch);
         self.pending.insert(batch, admitted.unwrap_or_default(), stand_in_at, io.disk);
         if from.is_some() && !batch.edits.is_empty() {
             self.enclosed_edits.push(batch.edits.clone());
@@ -319,13 +309,10 @@ impl Ledgers {
             self.carry(id, io.now + if from.is_some() { 0 } else { RETRY_MS }, io);
             return false;
         };
-        book.notice_orphans(tree);
-        book.hear_under(batch, tree);
-        let counted = book.count(batch, updates, &mut self.pending, tree, io.disk);
+        book.count(batch, updates, &mut self.pending, tree, io.disk);
         if book.applied_below(id.writer, id.last).start.seq == id.after && id.after > 0 {
             io.note("batches_counted_early");
         }
-        self.note_counted(batch, updates, counted, tree, io);
         self.pass_on(batch, from, io);
         self.fold(id, tree, io);
         forked
@@ -491,11 +478,6 @@ impl Ledgers {
         self.books.values().any(|book| book.has_left_out(edge))
     }
 
-    /// Whether some book may lack what its mates have folded, because its disk is in doubt or is new.
-    pub fn awaits_mates(&self) -> bool {
-        self.books.values().any(|book| !book.awaited.is_empty())
-    }
-
     /// The mates whose folded state some book still has to cover.
     pub fn awaited(&self) -> impl Iterator<Item = EdgeId> {
         self.books.values().flat_map(Book::to_ask)
@@ -636,7 +618,7 @@ impl Ledgers {
             is_behind: !book.talks.pursued.is_empty(),
             behind: book.behind.iter().copied().collect(),
             uncounted: book.uncounted(tree),
-            lost: book.orphans.lost(),
+            lost: self.lost(book, tree),
             left_out: book.left_out(),
             sealed: self.is_sealed(book.id),
             destroyed: book.is_destroyed(),

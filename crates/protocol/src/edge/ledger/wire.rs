@@ -3,9 +3,9 @@
 use driftwood_wire::edge::{self as proto, marks, offered::Form, pact};
 
 use super::{
-    Accounts, FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position,
-    Summary, SummaryAsk, SummaryPage,
-    loss::{orphans::Account, past::Past, twins::Admissions, unproven::Proof},
+    FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position, Summary,
+    SummaryAsk, SummaryPage,
+    loss::{past::Past, twins::Admissions},
     recovery::pact::Pledge,
 };
 use crate::{
@@ -19,12 +19,11 @@ use crate::{
     },
 };
 
-fields!(Batch => proto::Batch { id: needed, chain, body, edits, under });
+fields!(Batch => proto::Batch { id: needed, chain, body, edits } unused { under });
 fields!(Holding => proto::Holding {
     id: needed, on_disk, standing, folded: defaulted, is_evidence, admissions: defaulted,
-    is_destroyed, is_unpublished, may_be_hidden, in_doubt, totals: maybe_opaque, is_undecided, under,
-    is_copied,
-});
+    is_destroyed, is_unpublished, in_doubt, totals: maybe_opaque, is_copied,
+} unused { may_be_hidden, is_undecided, under });
 fields!(Admissions => proto::Admissions { of_batch, of_others });
 fields!((BatchId, Runs) => proto::BatchRuns { id: needed, runs });
 
@@ -32,17 +31,13 @@ fields!(FoldedAsk => proto::FoldedAsk { ledger, generation, ticket, digests, at_
 fields!(FoldedAnswer => proto::FoldedAnswer {
     ledger, generation, ticket, pledge, behind, differs, marks: opaque, totals: opaque,
     doubts: opaque, lost_totals: opaque, doubts_by_writer: opaque, applied: opaque, is_in_doubt, past,
-    unproven,
-});
+} unused { unproven });
 
 fields!(SummaryAsk => proto::SummaryAsk { ledger, updates: defaulted });
 fields!((LedgerId, Summary) => proto::LedgerSummary { ledger, summary: opaque });
 fields!(SummaryPage => proto::SummaryPage { position: needed, follows, marks, totals });
 fields!((u128, Entries) => proto::SummaryTotals { updates: defaulted, totals: opaque });
 fields!(Position => proto::Position { log, number, buckets });
-fields!(Account => proto::Account { node, totals: opaque, evidence: opaque });
-fields!(Accounts => proto::Accounts { ledger, accounts, proofs });
-fields!(Proof => proto::Proof { id: needed, under });
 
 impl Wire for BatchId {
     type Proto = proto::BatchId;

@@ -24,7 +24,6 @@ use window::Window;
 use super::{
     lag::DELAY_MAX_MS,
     message::{Arrived, Envelope, Hello, Message, Piece, Resting, Topic},
-    tree::Explanation,
     tuning::{DETOUR_MS, REQUEST_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
     wire,
 };
@@ -92,7 +91,6 @@ struct Peer {
 struct Withheld {
     to: EdgeId,
     message: Message,
-    explanation: Explanation,
     barrier: u64,
     since: Millis,
 }
@@ -317,7 +315,7 @@ impl Links {
     }
 
     pub fn send(&mut self, to: EdgeId, message: Message, now: Millis) {
-        self.send_resting(to, message, None, Explanation::default(), now);
+        self.send_resting(to, message, None, now);
     }
 
     fn send_resting(
@@ -325,7 +323,6 @@ impl Links {
         to: EdgeId,
         mut message: Message,
         resting: Option<Resting>,
-        explanation: Explanation,
         now: Millis,
     ) {
         // An answer may have waited at the barrier until its own batches had arrived by the usual way.
@@ -346,7 +343,7 @@ impl Links {
         let window = &mut self.peers.entry(to).or_default().window;
         let places = window.places();
         let (run, era, features) = (self.run, self.era, wire::features());
-        let bytes = Envelope { run, era, features, places, message, resting, explanation }.encode();
+        let bytes = Envelope { run, era, features, places, message, resting }.encode();
         match topic {
             Some(topic) if bytes.len() > whole_bytes => self.parcels.park(to, topic, bytes),
             _ => {
@@ -401,13 +398,11 @@ impl Links {
         &mut self,
         barrier: u64,
         now: Millis,
-        mut explain: impl FnMut(EdgeId, &Message) -> Explanation,
         mut clear: impl FnMut(&Self, EdgeId, &Message, u64, Millis) -> Clearance,
     ) {
         let counted = self.counted.drain(..);
         self.withheld.extend(counted.map(|(to, message)| Withheld {
             to,
-            explanation: explain(to, &message),
             message,
             barrier,
             since: now,
@@ -415,16 +410,13 @@ impl Links {
         for held in std::mem::take(&mut self.withheld) {
             let waited_ms = now - held.since;
             match clear(self, held.to, &held.message, held.barrier, waited_ms) {
-                Clearance::Free => {
-                    self.send_resting(held.to, held.message, None, held.explanation, now)
-                }
+                Clearance::Free => self.send_resting(held.to, held.message, None, now),
                 Clearance::RestingOnReceiver { enclosed, ledgers } => {
                     if let Some(run) = self.peers.get(&held.to).and_then(|peer| peer.run) {
                         self.send_resting(
                             held.to,
                             held.message,
                             Some(Resting { run, enclosed, names_ledgers: true, ledgers }),
-                            held.explanation,
                             now,
                         );
                     }

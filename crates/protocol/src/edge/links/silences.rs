@@ -84,6 +84,15 @@ impl Silences {
         self.known.is_empty()
     }
 
+    /// Whether every edge answers, as far as this one can tell.
+    pub fn misses_none(&self, neighbours: &Neighbours) -> bool {
+        self.known.is_empty()
+            && self.unlisted.is_empty()
+            && neighbours.away.is_empty()
+            && neighbours.handing_over.is_empty()
+            && neighbours.siblings.iter().all(|it| it.contact.is_some())
+    }
+
     pub fn is_missed_by(&self, peer: EdgeId, edge: EdgeId) -> bool {
         self.reports.get(&peer).is_some_and(|silent| silent.contains_key(&edge))
     }

@@ -49,8 +49,6 @@ impl Tree {
     ) -> Option<ClosedSlots> {
         self.cells.set_date(agreed);
         self.overlay.forget_closed(&self.cells, disk);
-        self.margins.forget_closed(&self.cells, disk);
-        self.forget_closed_contests(disk);
         let closed = self.cells.free_closed()?;
         let sum: u128 = closed.slots.iter().map(|&slot| u128::from(self.total_at(slot))).sum();
         (self.sum, self.closed_sum) = (self.sum - sum, self.closed_sum + sum);
@@ -58,7 +56,6 @@ impl Tree {
         self.nodes.iter_mut().for_each(|node| node.forget(&closed));
         self.floor.forget(&closed);
         self.flood.forget(&closed);
-        self.shares.forget(&closed);
         self.filter_stored(disk);
         self.empty_log(disk);
         Some(closed)

@@ -11,11 +11,9 @@
 mod ages;
 mod cells;
 mod closing;
-mod contests;
 mod entries;
 mod floor;
 mod levels;
-mod margins;
 mod numbers;
 mod overlay;
 mod reports;
@@ -23,7 +21,6 @@ mod rice;
 mod rises;
 mod saving;
 mod shape;
-mod shares;
 mod streams;
 mod totals;
 mod vector;
@@ -34,20 +31,15 @@ use std::collections::BTreeMap;
 
 pub(super) use cells::{Cells, Slot};
 pub(super) use closing::ClosedSlots;
-use contests::Contests;
-pub(super) use contests::Evidence;
 use driftwood_flow::Combine;
 pub(crate) use entries::Entries;
 use levels::Flood;
-use margins::Margins;
 use overlay::Overlay;
 pub(super) use overlay::Scope;
 pub(super) use reports::{Report, Reports, Watch};
 use saving::Saving;
 pub(crate) use shape::Node;
 pub(super) use shape::Shape;
-pub(super) use shares::Explanation;
-use shares::Shares;
 pub(super) use totals::Buckets;
 use totals::Totals;
 use vector::Counts;
@@ -69,8 +61,6 @@ pub(super) struct Tree {
     /// Stamps changes. It moves on whenever changes are reported.
     tick: u32,
     changes: u64,
-    /// How often another edge's totals have raised a node under which this edge keeps a ledger.
-    pub own_hearings: u64,
     /// Of the root's totals.
     sum: u128,
     closed_sum: u128,
@@ -81,10 +71,7 @@ pub(super) struct Tree {
     /// The slots at which the root or the overlay has risen since the views last emptied this.
     pub risen: SlotSet,
     overlay: Overlay,
-    margins: Margins,
     flood: Flood,
-    contests: Contests,
-    shares: Shares,
     floor: Counts,
     saving: Saving,
 }
@@ -101,10 +88,7 @@ impl Tree {
             shape: Shape::new(layout, tuning.fan_out),
             floor: floor::load(&mut cells, disk)?,
             overlay: Overlay::open(&mut cells, disk)?,
-            margins: Margins::default(),
-            contests: Contests::default(),
             flood: Flood::default(),
-            shares: Shares::default(),
             cells,
             places: BTreeMap::new(),
             nodes: Vec::new(),
@@ -112,7 +96,6 @@ impl Tree {
             path: Vec::new(),
             tick: 1,
             changes: 0,
-            own_hearings: 0,
             sum: 0,
             closed_sum: 0,
             waiting: Vec::new(),
@@ -122,8 +105,6 @@ impl Tree {
         };
         tree.lay_out(me);
         tree.overlay.slots().for_each(|slot| tree.risen.insert(slot));
-        tree.margins = Margins::open(&tree.cells, |slot| tree.overlay.has(slot), disk)?;
-        tree.load_contests(disk)?;
         tree.load(disk).map(|()| tree)
     }
 
@@ -150,7 +131,6 @@ impl Tree {
             return;
         }
         self.settle(disk);
-        self.own_hearings += 1;
         let shown = Vec::from_iter(self.shown_beyond());
         let old = std::mem::take(&mut self.places).into_keys().zip(std::mem::take(&mut self.nodes));
         self.shape = shape;
@@ -163,8 +143,6 @@ impl Tree {
         (self.floor, self.saving.is_floor_ahead) = Default::default();
         Self::erase(disk);
         self.save(disk);
-        self.reshape_contests(me);
-        self.save_contests(disk);
         // A bound may have counted beside a total that is now in the same node.
         for (slot, before) in shown {
             if self.shown_at(slot) < before {
@@ -188,7 +166,6 @@ impl Tree {
     }
 
     /// Merges another edge's totals at the next [`Self::settle`], or once every sibling has some.
-    /// They must have come without [`Evidence`].
     pub fn hear_later(&mut self, node: Node, entries: Entries, disk: &mut dyn Storage) {
         let place = self.places.get(&node).filter(|_| !entries.is_empty());
         self.waiting.extend(place.map(|&place| (place, entries)));
@@ -202,10 +179,6 @@ impl Tree {
         let mut waiting = std::mem::take(&mut self.waiting);
         // Children of one parent follow each other, and find its sums in the cache.
         waiting.sort_by_key(|&(place, _)| place);
-        for (place, entries) in &waiting {
-            // A contest may have begun while they waited.
-            self.hear_evidence([(self.node_at(*place), entries)], &[]);
-        }
         self.merge_all(&waiting, disk);
     }
 
@@ -216,7 +189,6 @@ impl Tree {
                 continue;
             }
             if self.nodes[place].is_own {
-                self.own_hearings += 1;
                 self.save_node(place, disk);
             } else {
                 news.push((self.node_at(place), entries.clone()));
@@ -274,7 +246,6 @@ impl Tree {
             None => node.raise(totals, self.tick, |slot, before, after| {
                 self.sum += u128::from(after - before);
                 self.risen.insert(slot);
-                self.shares.risen.insert(slot);
                 note(slot);
             }),
         };
@@ -314,6 +285,16 @@ impl Tree {
         self.nodes[self.nodes.len() - 1].values.get(slot)
     }
 
+    /// Whether it holds `node` as the root, or as one under which it keeps a ledger.
+    pub fn is_own(&self, node: Node) -> bool {
+        self.places.get(&node).is_some_and(|&place| self.nodes[place].is_own)
+    }
+
+    /// All the totals at a node that this edge holds.
+    pub fn totals_at(&self, node: Node) -> impl Iterator<Item = (Slot, u64)> {
+        self.nodes[self.places[&node]].values.iter()
+    }
+
     /// The total at a node that this edge holds.
     pub fn total_of(&self, node: Node, slot: Slot) -> u64 {
         self.nodes[self.places[&node]].values.get(slot)
@@ -333,7 +314,7 @@ impl Tree {
 
     /// The digests of each node that `peer` holds too.
     pub fn describe(&mut self, peer: EdgeId) -> Vec<(Node, Buckets)> {
-        self.shared_with(peer).into_iter().map(|node| (node, self.digests_to_ask(node))).collect()
+        self.shared_with(peer).into_iter().map(|node| (node, self.buckets(node))).collect()
     }
 
     /// What an edge that described itself so may lack.
@@ -351,9 +332,11 @@ impl Tree {
         described: &[(Node, Buckets)],
         compare: fn(&mut Totals, &Buckets, &mut Cells) -> Entries,
     ) -> Vec<(Node, Entries)> {
-        let differences = described.iter().map(|(node, theirs)| match self.places.get(node) {
-            Some(&place) => (*node, compare(&mut self.nodes[place], theirs, &mut self.cells)),
-            None => (*node, self.remembered(*node)),
+        let differences = described.iter().filter_map(|(node, theirs)| {
+            Some((
+                *node,
+                compare(&mut self.nodes[*self.places.get(node)?], theirs, &mut self.cells),
+            ))
         });
         differences.filter(|(_, entries)| !entries.is_empty()).collect()
     }
@@ -377,6 +360,10 @@ impl Tree {
 
     fn shared_with(&self, peer: EdgeId) -> Vec<Node> {
         self.places.keys().copied().filter(|&node| self.shape.holds(peer, node)).collect()
+    }
+
+    fn buckets(&mut self, node: Node) -> Buckets {
+        self.digests(node).0.clone()
     }
 
     fn digests(&mut self, node: Node) -> &(Buckets, u64) {

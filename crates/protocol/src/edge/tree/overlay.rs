@@ -127,10 +127,6 @@ impl Overlay {
         self.bounds.is_empty()
     }
 
-    pub fn has(&self, slot: Slot) -> bool {
-        self.bounds.contains_key(&slot)
-    }
-
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
         self.bounds.keys().copied()
     }
@@ -177,16 +173,6 @@ impl Tree {
 
     /// The total of `scope`, as it would be if each bound were in its node.
     pub fn shown_in(&self, scope: Scope, slot: Slot) -> u64 {
-        self.weigh_bounds(scope, slot, |_, _| {})
-    }
-
-    /// The same. It tells `note` of each bound that raises its node, and by how much.
-    pub(super) fn weigh_bounds(
-        &self,
-        scope: Scope,
-        slot: Slot,
-        mut note: impl FnMut(Scope, u64),
-    ) -> u64 {
         #[derive(Default)]
         struct Raise {
             bound: u64,
@@ -195,7 +181,7 @@ impl Tree {
         }
         let mut raises = BTreeMap::<usize, Raise>::new();
         let bounds = self.overlay.bounds.get(&slot).into_iter().flatten();
-        for (scope, bound) in bounds.clone() {
+        for (scope, bound) in bounds {
             let raise = raises.entry(self.place_of(*scope)).or_default();
             raise.bound = raise.bound.max(bound.total());
         }
@@ -205,11 +191,6 @@ impl Tree {
             let node = &self.nodes[place];
             let total = node.values.get(slot);
             let beneath = total.max(node.sums.get(slot).saturating_add(from_children));
-            for (scope, bound) in bounds.clone() {
-                if bound.total() > beneath && self.place_of(*scope) == place {
-                    note(*scope, bound.total() - beneath);
-                }
-            }
             let shown = beneath.max(bound);
             if place == wanted {
                 return shown;

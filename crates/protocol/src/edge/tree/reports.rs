@@ -92,8 +92,6 @@ pub(in crate::edge) struct Reports {
     comparisons: u32,
     /// The peers that it has lately asked. One that has less than this edge must not take every turn.
     compared_at: BTreeMap<EdgeId, Millis>,
-    /// How often it has asked for shares.
-    share_questions: usize,
     pub ages: Ages,
 }
 
@@ -135,7 +133,7 @@ impl Reports {
             *up_to = 0;
         }
         let has = match *up_to {
-            0 => Has::Totals(tree.digests_to_ask(node)),
+            0 => Has::Totals(tree.buckets(node)),
             tick => Has::UpTo(tick),
         };
         Watch { node, session, has, sent_at: now, wave: self.waves.number() }
@@ -176,7 +174,7 @@ impl Reports {
                 if neighbours.is_out_of_reach(node, &tree.shape, io.links, io.now)
                     && tree.digests(node).1 != theirs
                 {
-                    nodes.push((node, tree.digests_to_ask(node)));
+                    nodes.push((node, tree.buckets(node)));
                 }
             }
         }
@@ -197,7 +195,7 @@ impl Reports {
         let unasked = self.watchers.iter_mut().filter(|it| it.1.questions_left > 0);
         if let Some((&(edge, node), watcher)) = unasked.max_by_key(|it| it.1.questions_left) {
             watcher.questions_left -= 1;
-            io.send(edge, Message::Compare(vec![(node, tree.digests_to_ask(node))]));
+            io.send(edge, Message::Compare(vec![(node, tree.buckets(node))]));
         }
     }
 
@@ -295,18 +293,8 @@ impl Reports {
         true
     }
 
-    pub fn on_report(
-        &mut self,
-        from: EdgeId,
-        report: &Report,
-        has_evidence: bool,
-        tree: &mut Tree,
-        io: &mut Io,
-    ) {
-        match has_evidence {
-            true => tree.hear(&[(report.node, report.entries.clone())], io.disk),
-            false => tree.hear_later(report.node, report.entries.clone(), io.disk),
-        }
+    pub fn on_report(&mut self, from: EdgeId, report: &Report, tree: &mut Tree, io: &mut Io) {
+        tree.hear_later(report.node, report.entries.clone(), io.disk);
         if let Some((session, up_to)) = self.watching.get_mut(&(report.node, from))
             && [report.session, io.links.session(from)] == [*session; 2]
             && report.after <= *up_to
@@ -362,13 +350,11 @@ impl Reports {
         }
         if is_new_round {
             self.on_round(io);
-            self.ask_for_shares(neighbours, tree, io);
         }
         let mut due = BTreeMap::<Node, Vec<EdgeId>>::new();
         for (&(edge, node), watcher) in &self.watchers {
             // A mate that stands in for a subtree passes on what it hears, whenever that is.
-            let is_own = tree.places.get(&node).is_some_and(|&place| tree.nodes[place].is_own);
-            let is_held = is_own && self.waves.holds_back(node.level(), watcher.wave);
+            let is_held = tree.is_own(node) && self.waves.holds_back(node.level(), watcher.wave);
             let is_due = is_new_round && !is_held || self.waves.is_due(node.level());
             let rests = watcher.owed_rounds > WINDOW && !watcher.owed_rounds.is_multiple_of(WINDOW);
             if is_due && !rests && !io.links.is_sending(edge, Topic::Report(node)) {
@@ -393,24 +379,6 @@ impl Reports {
                 // No acknowledgement is due before the report has arrived.
                 watcher.awaited.1 = io.now + ROUND_MS + OVERDUE_MS + patience_ms;
             }
-        }
-    }
-
-    /// Asks one watcher for the [shares](super::shares) that it remembers of the silent siblings. Its
-    /// total may count more of those than this edge has heard, and would hide what this edge reports.
-    fn ask_for_shares(&mut self, neighbours: &Neighbours, tree: &Tree, io: &mut Io) {
-        let mut questions = BTreeMap::<EdgeId, Vec<_>>::new();
-        for sibling in neighbours.siblings.iter().filter(|it| it.contact.is_none()) {
-            for &(edge, watched) in self.watchers.keys() {
-                if tree.shape.is_under(sibling.node, watched) {
-                    questions.entry(edge).or_default().push((sibling.node, Buckets(Vec::new())));
-                }
-            }
-        }
-        let turn = self.share_questions % questions.len().max(1);
-        if let Some((edge, nodes)) = questions.into_iter().nth(turn) {
-            self.share_questions += 1;
-            io.send(edge, Message::Compare(nodes));
         }
     }
 

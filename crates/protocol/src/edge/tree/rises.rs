@@ -96,7 +96,6 @@ impl Model {
                 let (mut plain_bits, mut plain_totals) = (vec![0; bits.len()], Vec::new());
                 each_total(bits, numbers, |key, total| match model.totals.get(key) {
                     last @ 1.. if last < total => rises[key as usize] = total - last,
-                    // An unchanged total is reported for its evidence, and must arrive too.
                     _ => {
                         plain_bits[key as usize / 8] |= 1 << (key % 8);
                         plain_totals.push(total);

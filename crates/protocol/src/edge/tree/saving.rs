@@ -1,5 +1,5 @@
 //! The tree on disk: a record for each node, and a log of what has raised the siblings since.
-//! The log also has the [shares](super::shares) of the nodes that the edge does not hold, and flooded [levels](super::levels).
+//! The log also has flooded [levels](super::levels).
 //!
 //! Invariant: the disk gives each sibling as it is in memory, at every commit. Their sum would keep
 //! reads from going backward too. But if it outlived a ledger, no sibling would ever
@@ -55,9 +55,9 @@ impl Tree {
         ) {
             Ok(all) => {
                 for (node, entries) in &all {
-                    match self.places.get(node) {
-                        Some(&place) => _ = self.merge(place, entries),
-                        None => self.load_shares(*node, entries),
+                    // Before storage version 11, the log also had totals of nodes that the edge does not hold.
+                    if let Some(&place) = self.places.get(node) {
+                        self.merge(place, entries);
                     }
                 }
                 self.saving.records += 1;
@@ -73,7 +73,7 @@ impl Tree {
         result
     }
 
-    /// Stores what has just raised some siblings or shares.
+    /// Stores what has just raised some siblings.
     pub(super) fn log(&mut self, heard: &[Heard], disk: &mut dyn Storage) {
         let Saving { log_bytes, least_bytes, checkpoint_bytes, .. } = self.saving;
         if log_bytes <= least_bytes.max(GROWTH * checkpoint_bytes) {
@@ -103,8 +103,7 @@ impl Tree {
         let node_bytes: usize = places.into_iter().map(|place| self.save_node(place, disk)).sum();
         disk.delete_prefix(&Space::Heard.key(&[]));
         (self.saving.records, self.saving.log_bytes) = (0, 0);
-        let mut carried_over = self.all_shares();
-        carried_over.extend(self.heard_levels());
+        let carried_over = Vec::from_iter(self.heard_levels());
         self.append(&carried_over, disk);
         self.saving.checkpoint_bytes = node_bytes + self.saving.log_bytes;
     }
@@ -156,7 +155,7 @@ impl Tree {
 
     /// Takes all that was heard off `disk`.
     pub fn erase(disk: &mut dyn Storage) {
-        for space in [Space::Tree, Space::Heard, Space::Floor, Space::Contests] {
+        for space in [Space::Tree, Space::Heard, Space::Floor] {
             disk.delete_prefix(&space.key(&[]));
         }
     }

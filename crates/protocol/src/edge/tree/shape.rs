@@ -68,17 +68,6 @@ impl Shape {
         std::iter::successors(Some(ledger.into()), |&node| self.parent(node))
     }
 
-    /// Whether `node` is a descendant of `ancestor`.
-    pub fn is_under(&self, node: Node, ancestor: Node) -> bool {
-        std::iter::successors(self.parent(node), |&it| self.parent(it)).any(|it| it == ancestor)
-    }
-
-    /// Adds up those of `numbers` that belong to the children of `node`.
-    pub fn sum_of_children(&self, node: Node, numbers: &[(Node, u64)]) -> u64 {
-        let children = numbers.iter().filter(|it| self.parent(it.0) == Some(node));
-        children.fold(0, |sum, it| sum.saturating_add(it.1))
-    }
-
     pub fn ledgers_under(&self, node: Node) -> impl Iterator<Item = LedgerId> + use<> {
         let width = self.fan_out.pow(node.level.into());
         let first = u64::from(node.index) * width;

@@ -78,11 +78,6 @@ impl Buckets {
             term => term,
         }
     }
-
-    /// Makes the digest of a cell's bucket differ from any peer's.
-    pub(super) fn spoil(&mut self, fingerprint: u64) {
-        self.0[Self::of(fingerprint)] = u64::MAX;
-    }
 }
 
 impl Totals {
@@ -123,14 +118,6 @@ impl Totals {
             (self.last_changed_at, self.is_unsaved) = (tick, true);
         }
         has_risen
-    }
-
-    /// Has the total at `slot` count as changed at `tick`.
-    pub fn touch(&mut self, slot: Slot, tick: u32) {
-        if self.followed_from.is_some() {
-            *self.changed_at.entry(slot) = tick;
-        }
-        self.last_changed_at = tick;
     }
 
     pub fn forget(&mut self, closed: &ClosedSlots) {

@@ -2,7 +2,7 @@
 
 use driftwood_wire::edge::{self as proto, watch};
 
-use super::{Buckets, Entries, Evidence, Node, Report, Scope, Watch, reports::Has};
+use super::{Buckets, Entries, Node, Report, Scope, Watch, reports::Has};
 use crate::{
     WireError,
     wire::{
@@ -11,7 +11,6 @@ use crate::{
     },
 };
 
-fields!(Evidence => proto::SubtreeEvidence { subtree, node, totals: opaque, evidence: opaque, is_lost });
 fields!(Watch => proto::Watch { node, session, sent_at, has, wave });
 fields!((Node, Entries) => proto::NodeTotals { node, totals: opaque });
 fields!((Node, Buckets) => proto::NodeDigests { node, digests: needed });

@@ -129,8 +129,8 @@ impl Wire for Message {
             }
             Self::Stamps(stamps) => Kind::Stamps(proto::Stamps { stamps: write(stamps) }),
             Self::StampsKept(names) => Kind::StampsKept(proto::StampsKept { names: write(names) }),
-            Self::OrphanedTotals(it) => Kind::OrphanedTotals(write(it)),
-            Self::Evidence(it) => Kind::Evidence(write(it)),
+            Self::OrphanedTotals(it) => Kind::OrphanedTotals(it.clone()),
+            Self::Evidence(it) => Kind::Evidence(it.clone()),
             Self::Repair(RepairMessage::Alert) => Kind::RepairAlert(proto::Empty {}),
             Self::Repair(RepairMessage::Ask { nonce, election }) => {
                 Kind::RepairAsk(proto::RepairAsk {
@@ -229,7 +229,7 @@ impl Wire for Message {
             }),
             Kind::Stamps(it) => Self::Stamps(read(it.stamps)?),
             Kind::StampsKept(it) => Self::StampsKept(read(it.names)?),
-            Kind::OrphanedTotals(it) => Self::OrphanedTotals(read(it)?),
+            Kind::OrphanedTotals(it) => Self::OrphanedTotals(it),
             Kind::RepairAlert(_) => Self::Repair(RepairMessage::Alert),
             Kind::RepairAsk(it) => Self::Repair(RepairMessage::Ask {
                 nonce: read(it.nonce)?,
@@ -242,7 +242,7 @@ impl Wire for Message {
             }),
             Kind::SpoolAsk(it) => Self::SpoolAsk(read(it)?),
             Kind::SpoolPage(it) => Self::SpoolPage(read(it)?),
-            Kind::Evidence(it) => Self::Evidence(read(it)?),
+            Kind::Evidence(it) => Self::Evidence(it),
         })
     }
 }

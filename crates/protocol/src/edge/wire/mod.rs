@@ -20,7 +20,6 @@ use prost::Message as _;
 use super::{
     links::Places,
     message::{Envelope, Message},
-    tree::Explanation,
 };
 use crate::{
     PROTOCOL_VERSION, WireError,
@@ -48,8 +47,8 @@ impl Envelope {
             received: self.places.received,
             features: self.features.0,
             resting: write(&self.resting),
-            subtree_evidence: write(&self.explanation.evidence),
-            shares: write(&self.explanation.shares),
+            subtree_evidence: Vec::new(),
+            shares: Vec::new(),
             message: write(&self.message),
         };
         let mut bytes = Vec::with_capacity(1 + proto.encoded_len());
@@ -64,25 +63,14 @@ impl Envelope {
         let proto = proto::Envelope::decode(body).or(Err(WireError::Malformed))?;
         // prost skips unknown fields without a word, and what is left is then shorter.
         let has_unknown_fields = proto.encoded_len() < body_bytes;
-        let proto::Envelope {
-            run,
-            era,
-            sent,
-            received,
-            features,
-            resting,
-            subtree_evidence,
-            shares,
-            message,
-        } = proto;
+        let proto::Envelope { run, era, sent, received, features, resting, message, .. } = proto;
         let message = match read(message) {
             Err(WireError::Unknown) => Message::Unknown,
             known => known?,
         };
         let (places, features) = (Places { sent, received }, Features(features));
         let resting = read(resting)?;
-        let explanation = Explanation { evidence: read(subtree_evidence)?, shares: read(shares)? };
-        let envelope = Self { run, era, features, message, places, resting, explanation };
+        let envelope = Self { run, era, features, message, places, resting };
         Ok(Decoded { envelope, has_unknown_fields })
     }
 }

@@ -40,9 +40,9 @@ fields!(Ask => proto::Ask {
 fields!(Answer => proto::Answer {
     nonce, disk_incarnation, forebears, has_more_forebears, charter, edits, totals, bounds: needed,
     ledgers, roll_call: needed, disk_incarnations: maybe_opaque, credit: needed, is_caught_up,
-    vouches, absences, carried, has_third_copies, next_carried, summaries, proofs,
+    vouches, absences, carried, has_third_copies, next_carried, summaries,
     after_counts: defaulted, after_bounds: defaulted, lasting_notes,
-});
+} unused { proofs });
 fields!(Revision => proto::Revision { disk_incarnation, number });
 fields!(Credit => proto::Credit { hops, is_founding });
 fields!(Bounds => proto::Bounds { totals, future_ledger });

@@ -21,13 +21,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     loss::comparison::Comparison,
-    loss::held_back::HeldBack,
-    loss::orphans::OrphanedTotals,
     loss::past::Past,
     loss::sealing::Seal,
     loss::summary::Summary,
     loss::summary_log::Sending,
-    loss::unproven::Unproven,
     recovery::adoption::Closing,
     recovery::late_copy::RecoveryLog,
     recovery::pact::{Pact, Talks},
@@ -102,9 +99,6 @@ pub(super) struct Book {
     pub applied_totals: Totals,
     pub withheld: Withheld,
     pub unshown: Unshown,
-    pub orphans: OrphanedTotals,
-    pub held_back: HeldBack,
-    pub unproven: Unproven,
     pub comparison: Comparison,
     pub refill: Refill,
     recent: RecentSlices,
@@ -252,9 +246,6 @@ impl Book {
             applied_totals: Totals::default(),
             withheld: Withheld::default(),
             unshown: Unshown::default(),
-            orphans: OrphanedTotals::default(),
-            held_back: HeldBack::default(),
-            unproven: Unproven::default(),
             comparison: Comparison::default(),
             refill: Refill::open(id, io.disk),
             recent: RecentSlices::default(),
@@ -301,7 +292,6 @@ impl Book {
                 self.count(&batch, &updates, pending, tree, disk);
             }
         }
-        self.orphans.note_recounted();
         self.show_all(tree);
     }
 
@@ -381,8 +371,6 @@ impl Book {
         self.third_copy.forget(closed);
         self.recent = RecentSlices::default();
         self.withheld.forget(closed);
-        self.orphans.forget(closed);
-        self.held_back.forget(closed);
     }
 
     pub fn generation(&self) -> u64 {
@@ -462,8 +450,7 @@ impl Book {
     pub fn standing(&self, id: BatchId, forked: bool, retained: u64) -> Standing {
         let (writer, mut folded) = (id.writer, self.folded_below(id.writer, id.last));
         let kept = if self.behind.is_empty() { 0 } else { retained };
-        let held_back = self.held_back.above(writer).unwrap_or(u64::MAX);
-        folded.last = folded.last.saturating_sub(kept).min(held_back);
+        folded.last = folded.last.saturating_sub(kept);
         let summarized = self.summarized_mark(writer);
         let (applied, skipped) = (self.applied_below(writer, id.last), self.skipped(writer));
         Standing { applied, folded, forked, skipped, summarized }
@@ -482,8 +469,7 @@ impl Book {
             })
     }
 
-    /// Counts what is admitted of a batch in the pending log, and not counted yet. Gives that, if
-    /// there was any.
+    /// Counts what is admitted of a batch in the pending log, and not counted yet. Says whether there was any.
     pub fn count(
         &mut self,
         batch: &Batch,
@@ -491,12 +477,12 @@ impl Book {
         pending: &mut PendingLog,
         tree: &mut Tree,
         disk: &mut dyn Storage,
-    ) -> Option<Arc<Slice>> {
+    ) -> bool {
         let id = batch.id;
         let fresh =
             pending.get(id).map(|held| self.lacking(id.writer, &held.admitted)).unwrap_or_default();
         let runs = fresh.with(&self.uncounted_twins((id, updates), &fresh, pending, disk));
-        let held = pending.get_mut(id).filter(|_| !runs.is_empty())?;
+        let Some(held) = pending.get_mut(id).filter(|_| !runs.is_empty()) else { return false };
         held.counted = held.counted.with(&runs);
         let (seal, cells) = (self.seal.as_deref(), &mut tree.cells);
         let slice = Arc::new(Slice::cut(batch, updates, &runs, seal, cells));
@@ -517,9 +503,9 @@ impl Book {
             }
             self.applied_marks.insert(id.writer, span);
         }
-        self.recent.keep(id, slice.clone());
+        self.recent.keep(id, slice);
         self.sending.note_counted(id.writer);
-        Some(slice)
+        true
     }
 
     /// Folds a batch if every mate has counted it, or the partner in a [pact](crate::edge::ledger::recovery::pact). Returns
@@ -662,7 +648,6 @@ impl Book {
         }
         self.update_retained(&batches, disk);
         self.extend_recovery_log(&batches, disk);
-        self.keep_unproven(&batches, cells, disk);
         batches.into_iter().for_each(|id| PendingLog::erase(id, disk));
     }
 }

@@ -30,8 +30,6 @@ pub(in crate::edge::ledger) struct PendingLog {
     taken: u64,
     /// How many batches it has held in this run.
     pub arrivals: u64,
-    /// The greatest [`Held::late_turn`] that it has given or read.
-    last_late_turn: u64,
     /// The batches that are no longer lone, though the disk says so.
     unsaved_copies: Vec<BatchId>,
     /// For each ledger, the sum of its batches' weights.
@@ -67,31 +65,12 @@ pub(in crate::edge::ledger) struct Held {
     pub waits: u8,
     /// It has been asked about ahead of the other waiting batches of its ledger.
     pub is_probe: bool,
-    /// It was sent here again while it was held.
-    pub has_come_again: bool,
-    /// If this copy is [late](crate::edge::ledger::loss::unproven) for some total: its place in the order
-    /// in which copies became so, in any run. That total may count those before it, and none after it.
-    pub late_turn: Option<u64>,
-    /// For a carried batch from a client: the keeper that it was sent to, while no other edge has been told of it.
-    pub sole_keeper: Option<EdgeId>,
-    /// Whether any edge has been told of a carried batch.
-    is_told: bool,
     /// Whether it encloses edits of tables.
     pub has_edits: bool,
     weight_bytes: usize,
 }
 
 impl Held {
-    /// `edge` is sent a carried batch or its name, and may count on this copy from now on.
-    pub fn note_told(&mut self, edge: EdgeId) {
-        let is_first = !std::mem::replace(&mut self.is_told, true);
-        self.sole_keeper = Some(edge).filter(|_| is_first || self.sole_keeper == Some(edge));
-    }
-
-    pub fn is_late(&self) -> bool {
-        self.late_turn.is_some()
-    }
-
     pub fn body_bytes(&self) -> usize {
         self.weight_bytes - OVERHEAD_BYTES
     }
@@ -108,15 +87,14 @@ pub(in crate::edge::ledger) struct Header {
 
 /// The batch came from another edge's disk.
 const IS_COPY: u8 = 1;
-/// [`Batch::under`] follows the updates.
+/// Before storage version 11: some totals follow the updates. They are skipped.
 const IS_LATE: u8 = 2;
-/// [`Held::late_turn`] follows that.
+/// So is a number that follows those.
 const HAS_TURN: u8 = 4;
 
 struct Record {
     header: Header,
     batch: Batch,
-    late_turn: Option<u64>,
 }
 
 impl PendingLog {
@@ -129,16 +107,10 @@ impl PendingLog {
             // Nothing else decodes the updates of a batch that is only carried.
             let entry = parse_key(key).and_then(|id| decode(id, record));
             match entry.filter(|it| it.batch.updates().is_ok()) {
-                Some(Record { header: Header { flags, admitted, .. }, batch, late_turn }) => {
+                Some(Record { header: Header { flags, admitted, .. }, batch }) => {
                     let is_copy = flags & IS_COPY != 0;
                     let is_copy = is_copy || copied.contains(&batch.id);
                     pending.index(&batch, record.len(), admitted, (!is_copy).then_some(now));
-                    if let Some(turn) =
-                        pending.get_mut(batch.id).and_then(|it| it.late_turn.as_mut())
-                    {
-                        *turn = late_turn.unwrap_or(0);
-                    }
-                    pending.last_late_turn = pending.last_late_turn.max(late_turn.unwrap_or(0));
                 }
                 None => result = Err(OpenError::Damaged("batch")),
             }
@@ -171,33 +143,11 @@ impl PendingLog {
     fn store(&self, batch: &Batch, disk: &mut dyn Storage) {
         let admitted = self.get(batch.id).map(|held| held.admitted.clone()).unwrap_or_default();
         let flags = if self.is_lone(batch.id) { 0 } else { IS_COPY };
-        let (flags, [under, turn]) = match self.get(batch.id).and_then(|held| held.late_turn) {
-            None => (flags, Default::default()),
-            Some(turn) => {
-                (flags | IS_LATE | HAS_TURN, [stored::encode(&batch.under), stored::encode(&turn)])
-            }
-        };
         let header = Header { chain: batch.chain, flags, admitted };
         disk.put(
             &key(batch.id),
-            &[stored::encode(&(header, &batch.body)), under, turn, batch.edits.clone()].concat(),
+            &[stored::encode(&(header, &batch.body)), batch.edits.clone()].concat(),
         );
-    }
-
-    /// Stores the totals that its copy of a batch is late for.
-    pub fn set_under(&mut self, id: BatchId, under: Bytes, disk: &mut dyn Storage) {
-        let turn = self.next_late_turn();
-        if let Some(held) = self.held.get_mut(&id)
-            && let Some(batch) = Self::load(id, disk)
-        {
-            held.late_turn = Some(turn);
-            self.store(&Batch { under, ..batch }, disk);
-        }
-    }
-
-    fn next_late_turn(&mut self) -> u64 {
-        self.last_late_turn = self.last_late_turn.saturating_add(1);
-        self.last_late_turn
     }
 
     fn index(&mut self, batch: &Batch, bytes: usize, admitted: Runs, stand_in_at: Option<Millis>) {
@@ -211,16 +161,7 @@ impl PendingLog {
         *self.weights_bytes.entry(id.ledger).or_default() += weight_bytes;
         let arrival = self.arrivals;
         self.arrivals += 1;
-        let late_turn = (!batch.under.is_empty()).then(|| self.next_late_turn());
-        let held = Held {
-            place,
-            arrival,
-            admitted,
-            late_turn,
-            has_edits,
-            weight_bytes,
-            ..Held::default()
-        };
+        let held = Held { place, arrival, admitted, has_edits, weight_bytes, ..Held::default() };
         self.held.insert(id, held);
     }
 
@@ -230,22 +171,11 @@ impl PendingLog {
         require(entry, "batch", disk).map(|it| it.batch)
     }
 
-    /// Reads batches for one message. Its receiver gives the late ones their turns in this order.
-    pub fn load_in_turn(&self, mut ids: Vec<BatchId>, disk: &mut dyn Storage) -> Vec<Batch> {
-        ids.sort_by_key(|&id| self.get(id).and_then(|held| held.late_turn));
-        ids.into_iter().filter_map(|id| Self::load(id, disk)).collect()
-    }
-
     /// As [`Self::load`], with its updates decoded.
     pub fn load_updates(id: BatchId, disk: &mut dyn Storage) -> Option<(Batch, Updates)> {
         let batch = Self::load(id, disk)?;
         let updates = require(batch.updates().ok(), "batch", disk)?;
         Some((batch, updates))
-    }
-
-    /// The same, for a batch that may have been erased.
-    pub fn find(id: BatchId, disk: &mut dyn Storage) -> Option<(Batch, Updates)> {
-        disk.get(&key(id)).and_then(|_| Self::load_updates(id, disk))
     }
 
     /// Lets go of a folded batch. It stays on disk until [`Self::erase`].
@@ -370,8 +300,6 @@ impl PendingLog {
         self.index(merged, merged.bytes(), admitted, None);
         self.held.entry(merged.id).and_modify(|it| {
             it.arrival = held.iter().map(|part| part.arrival).min().unwrap_or(0);
-            // All parts name the same totals, and a batch after the first may name one that counts it.
-            it.late_turn = held.iter().filter_map(|part| part.late_turn).min();
             (it.place, it.counted) =
                 (Some(place), held.iter().flat_map(|it| it.counted.iter()).collect())
         });
@@ -445,25 +373,23 @@ pub(in crate::edge) fn stored_batches(disk: &mut dyn Storage) -> Result<Vec<Batc
 /// Puts a batch on the disk of an edge that is not running, as a client's that no book has counted.
 pub(in crate::edge) fn store_if_new(batch: &Batch, disk: &mut dyn Storage) {
     if disk.get(&key(batch.id)).is_none() {
-        // The totals that it was late for are gone.
-        let batch = Batch { under: Bytes::new(), ..batch.clone() };
-        PendingLog::default().insert(&batch, Runs::default(), Some(0), disk);
+        PendingLog::default().insert(batch, Runs::default(), Some(0), disk);
     }
 }
 
 fn decode(id: BatchId, record: &[u8]) -> Option<Record> {
     let ((header, body), rest): ((Header, Bytes), _) = stored::decode_front(record).ok()?;
-    let (under, rest) = match header.flags & IS_LATE {
+    let (_, rest) = match header.flags & IS_LATE {
         0 => (Bytes::new(), rest),
         _ => stored::decode_front(rest).ok()?,
     };
-    let (late_turn, edits) = match header.flags & HAS_TURN {
-        0 => (None, rest),
-        _ => stored::decode_front(rest).ok().map(|(turn, rest)| (Some(turn), rest))?,
+    let (_, edits) = match header.flags & HAS_TURN {
+        0 => (0_u64, rest),
+        _ => stored::decode_front(rest).ok()?,
     };
-    let edits = Bytes::copy_from_slice(edits);
-    let batch = Batch { edits, under, ..Batch::new(id, header.chain, body) };
-    Some(Record { header, batch, late_turn })
+    let batch =
+        Batch { edits: Bytes::copy_from_slice(edits), ..Batch::new(id, header.chain, body) };
+    Some(Record { header, batch })
 }
 
 fn key(id: BatchId) -> Vec<u8> {
@@ -498,43 +424,18 @@ mod tests {
     use super::*;
     use crate::{Cell, MemoryStorage, Update};
 
-    fn late(writer: u8, after: u64, last: u64) -> Batch {
-        let id = (LedgerId(0), WriterId([writer; 16]), after, last).into();
+    #[test]
+    fn a_batch_that_was_stored_as_late_keeps_its_updates_and_its_edits() {
+        let id = (LedgerId(0), WriterId([1; 16]), 0, 1).into();
         let cell = Cell { tally: RelationId(1), lane: Lane::Up, key: 4_i64.into() };
-        let updates = Updates::pack(&vec![Update { cell, amount: 1 }; (last - after) as usize]);
-        Batch { under: Bytes::from_static(b"a total"), ..Batch::new(id, 0, updates.encode()) }
-    }
-
-    fn log_of(batches: &[&Batch]) -> (PendingLog, MemoryStorage) {
-        let mut disk = MemoryStorage::default();
-        let mut log = PendingLog::open(&mut disk, 0).unwrap();
-        batches.iter().for_each(|it| log.insert(it, Runs::default(), Some(0), &mut disk));
-        (log, disk)
-    }
-
-    #[test]
-    fn late_batches_keep_their_turns_through_a_restart() {
-        let batches = [3, 2, 1].map(|writer| late(writer, 0, 1));
-        let (_, mut disk) = log_of(&[&batches[0], &batches[1]]);
-        let mut log = PendingLog::open(&mut disk, 0).unwrap();
-        log.insert(&batches[2], Runs::default(), Some(0), &mut disk);
-        let turns = batches.map(|it| log.get(it.id).unwrap().late_turn.unwrap());
-        assert!(turns.is_sorted_by(|a, b| a < b), "{turns:?}");
-    }
-
-    #[test]
-    fn late_batches_are_enclosed_in_turn() {
-        let (first, second) = (late(2, 0, 1), late(1, 0, 1));
-        let (log, mut disk) = log_of(&[&first, &second]);
-        assert_eq!(log.load_in_turn(vec![second.id, first.id], &mut disk), [first, second]);
-    }
-
-    #[test]
-    fn a_merged_late_batch_keeps_the_turn_of_its_first_part() {
-        let (head, other, tail) = (late(1, 0, 1), late(2, 0, 1), late(1, 1, 2));
-        let (mut log, mut disk) = log_of(&[&head, &other, &tail]);
-        let merged = late(1, 0, 2);
-        log.replace(&[head.id, tail.id], &merged, &mut disk);
-        assert_eq!(log.load_in_turn(vec![other.id, merged.id], &mut disk), [merged, other]);
+        let body = Updates::pack(&[Update { cell, amount: 1 }]).encode();
+        let batch = Batch { edits: Bytes::from_static(b"edits"), ..Batch::new(id, 0, body) };
+        for (flags, turn) in [(IS_LATE, Bytes::new()), (IS_LATE | HAS_TURN, stored::encode(&300))] {
+            let header = Header { chain: 0, flags, admitted: Runs::default() };
+            let front = stored::encode(&(header, &batch.body, Bytes::from_static(b"a total")));
+            let mut disk = MemoryStorage::default();
+            disk.put(&key(id), &[front, turn, batch.edits.clone()].concat());
+            assert_eq!(stored_batches(&mut disk).unwrap(), std::slice::from_ref(&batch));
+        }
     }
 }

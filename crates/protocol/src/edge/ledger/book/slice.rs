@@ -192,13 +192,6 @@ impl Slice {
         }
     }
 
-    /// What it comes to for each of its batch's cells, in their order.
-    pub fn amounts(&self) -> Vec<u64> {
-        let mut amounts = Vec::with_capacity(self.slots.len());
-        self.each_amount(0..self.slots.len(), |_, amount| amounts.push(amount));
-        amounts
-    }
-
     /// Its size in memory. Its own fields count as a few cells.
     pub fn weight_cells(&self) -> usize {
         self.slots.len() + 16

@@ -9,7 +9,7 @@
 //!
 //! A keeper compares by [covering](crate::edge::ledger::recovery::adoption) a mate, and folds nothing meanwhile. It does so when
 //! it has folded a [note](super::notes), as of a fork. A writer can choose bodies with one hash, which
-//! leave no note, so it also does when its ledger's totals [stay above its own](super::orphans).
+//! leave no note, so it also does when its ledger's totals [stay above its own](super::shortfalls).
 //!
 //! Cost: nothing while no update is in doubt. Then the totals, once from each mate.
 
@@ -39,6 +39,10 @@ pub(in crate::edge::ledger) struct Comparison {
 impl Book {
     pub(in crate::edge::ledger) fn plan_comparison(&mut self) {
         self.comparison.due.extend(&self.mates);
+    }
+
+    pub(super) fn is_comparing(&self) -> bool {
+        self.mates.iter().any(|mate| self.comparison.due.contains(mate))
     }
 
     /// Begins to cover the mates that are due, and that answer.

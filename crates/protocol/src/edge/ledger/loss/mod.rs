@@ -2,12 +2,10 @@
 
 pub(super) mod comparison;
 pub(super) mod doubts;
-pub(super) mod held_back;
 pub(super) mod notes;
-pub(super) mod orphans;
 pub(super) mod past;
 pub(super) mod sealing;
+pub(super) mod shortfalls;
 pub(super) mod summary;
 pub(super) mod summary_log;
 pub(super) mod twins;
-pub(super) mod unproven;

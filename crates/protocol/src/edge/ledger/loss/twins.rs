@@ -194,12 +194,10 @@ impl Ledgers {
         self.note_copy(id, tree, io.disk);
         let book = self.books.get_mut(&id.ledger).expect("it was just used");
         if let Some((batch, updates)) = PendingLog::load_updates(id, io.disk)
-            && let counted @ Some(_) =
-                book.count(&batch, &updates, &mut self.pending, tree, io.disk)
+            && book.count(&batch, &updates, &mut self.pending, tree, io.disk)
         {
             io.note("twins_counted");
             self.expose_kept(io);
-            self.note_counted(&batch, &updates, counted, tree, io);
             // One hash cannot tell each clone which of its writes count.
             self.note_skipped(id, id.last, tree, io);
         }

@@ -18,8 +18,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-
 use super::pact::{Pact, Pledge};
 use crate::{
     EdgeId, LedgerId, Millis, Run, Span, WriterId,
@@ -68,8 +66,6 @@ pub(in crate::edge) struct FoldedAnswer {
     pub(in crate::edge::ledger) totals: Entries,
     pub(in crate::edge::ledger) doubts: Entries,
     pub(in crate::edge::ledger) lost_totals: Entries,
-    /// The updates within `marks` that are [unproven](crate::edge::ledger::loss::unproven).
-    pub(in crate::edge::ledger) unproven: Bytes,
     /// For the writers of `marks`.
     pub(in crate::edge::ledger) doubts_by_writer: BTreeMap<WriterId, u64>,
     /// The spans with some update that is not folded.
@@ -142,7 +138,6 @@ impl Book {
             pledge: self.pledge_to(asker),
             behind: self.behind.clone(),
             differs,
-            unproven: self.unproven_within(&marks, cells, io.disk),
             marks,
             totals,
             doubts,
@@ -335,7 +330,6 @@ impl Book {
         io: &mut Io,
     ) {
         self.leave_behind(self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)));
-        self.inherit_unproven(&answer.unproven, &answer.marks, tree, io.disk);
         let mut totals = match self.is_publishing() {
             // It may have published a body that the mate has not counted.
             true => self.totals_at(&answer.marks, pending, &mut tree.cells, io),

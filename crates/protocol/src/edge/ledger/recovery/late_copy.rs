@@ -132,11 +132,7 @@ impl Book {
 
 impl Ledgers {
     /// Erases the logs that are of no more use.
-    pub(in crate::edge::ledger) fn end_recovery_logs(
-        &mut self,
-        roll_call: &mut RollCall,
-        io: &mut Io,
-    ) {
+    pub fn end_recovery_logs(&mut self, roll_call: &mut RollCall, io: &mut Io) {
         for book in self.books.values_mut().filter(|it| !it.is_in_doubt()) {
             let Some(log) = &mut book.recovery_log else { continue };
             // The keepers of a new cluster are in doubt together too, and have no predecessors.

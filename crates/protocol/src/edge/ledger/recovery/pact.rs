@@ -71,8 +71,7 @@ pub(in crate::edge::ledger) struct Talks {
     pub behind_ticket: u64,
     /// The ticket of each mate that has said that this keeper is behind.
     told: BTreeMap<EdgeId, u64>,
-    /// The mates that it has yet to cover, for that, for a search for [orphaned
-    /// totals](crate::edge::ledger::loss::orphans) or for a
+    /// The mates that it has yet to cover, for that or for a
     /// [comparison](crate::edge::ledger::loss::comparison). It has lost nothing, so it is not in
     /// doubt.
     pub pursued: BTreeSet<EdgeId>,

@@ -123,7 +123,6 @@ impl Ledgers {
         edges.sort_by_key(|edge| mix(id.ledger.0.into(), edge.0.into()));
         let offer = Offered::Batch(batch);
         let stand_in = edges[tries % edges.len()];
-        self.pending.get_mut(id).into_iter().for_each(|held| held.note_told(stand_in));
         self.offers.entry(stand_in).or_default().push(offer);
         true
     }

@@ -3,8 +3,6 @@
 //! Mates, carriers and stand-ins all have it. Every answer is sent after a commit, so it speaks
 //! for the disk.
 
-use bytes::Bytes;
-
 use super::retry_queue::RetryKind;
 use crate::{
     EdgeId, LedgerId, Millis, Run, Standing, Storage,
@@ -60,11 +58,6 @@ pub(in crate::edge) struct Holding {
     pub(in crate::edge::ledger) is_destroyed: bool,
     /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
     pub(in crate::edge::ledger) is_unpublished: bool,
-    pub(in crate::edge::ledger) may_be_hidden: bool,
-    /// The same. Release 0.1.0 sets only this under a total that seems early, and asks again only for this.
-    pub(in crate::edge::ledger) is_undecided: bool,
-    /// For an inquiry: the [`Batch::under`] for a copy that a client has only just brought.
-    pub(in crate::edge::ledger) under: Bytes,
     /// For an inquiry: the updates that a sealed ledger has in doubt.
     pub(in crate::edge::ledger) in_doubt: Runs,
     /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
@@ -73,28 +66,16 @@ pub(in crate::edge) struct Holding {
 
 impl Holding {
     /// Its totals, with the node at which `carrier` merges them.
-    pub fn totals_at(&self, carrier: EdgeId, shape: &Shape) -> Option<(Node, &Entries)> {
+    fn totals_at(&self, carrier: EdgeId, shape: &Shape) -> Option<(Node, &Entries)> {
         self.totals.as_ref().map(|totals| (shape.nearest(carrier, self.id.ledger), totals))
     }
-}
 
-impl Holding {
     pub fn answers_inquiry(&self) -> bool {
         self.totals.is_some()
     }
 }
 
 impl Offered {
-    /// The batch, if it names [totals that it is late for](Batch::under).
-    pub(in crate::edge::ledger) fn late_batch(&self) -> Option<BatchId> {
-        match self {
-            Self::Id(_) | Self::Held(_) | Self::Durable(_) => None,
-            Self::Batch(batch) | Self::Admitted(batch, _) | Self::Inquiry(batch) => {
-                (!batch.under.is_empty()).then_some(batch.id)
-            }
-        }
-    }
-
     fn bytes(&self) -> usize {
         match self {
             Self::Id(_) | Self::Held(_) | Self::Durable(_) => size_of::<BatchId>(),
@@ -108,7 +89,6 @@ impl Offered {
 impl Ledgers {
     /// Sends a carried batch to a keeper. The answer turns up in [`Self::take_answers`].
     pub fn inquire(&mut self, keeper: EdgeId, batch: Batch) {
-        self.pending.get_mut(batch.id).into_iter().for_each(|held| held.note_told(keeper));
         self.offers.entry(keeper).or_default().push(Offered::Inquiry(batch));
     }
 
@@ -150,12 +130,9 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Option<Holding> {
-        let (mut in_doubt, mut under) = (Runs::default(), Bytes::new());
+        let mut in_doubt = Runs::default();
         let (id, forked, totals) = match offer {
-            &Offered::Id(id) => {
-                self.note_named_by(from, id, &mut tree.cells, io.disk);
-                (id, false, None)
-            }
+            &Offered::Id(id) => (id, false, None),
             &Offered::Held(id) => {
                 self.note_holder(from, id, io);
                 return None;
@@ -166,12 +143,6 @@ impl Ledgers {
             }
             Offered::Batch(batch) | Offered::Admitted(batch, _) | Offered::Inquiry(batch) => {
                 let updates = batch.updates().ok()?;
-                if matches!(offer, Offered::Inquiry(_)) {
-                    under = self.late_for(batch.id.ledger, &updates, tree);
-                }
-                let late =
-                    (!under.is_empty()).then(|| Batch { under: under.clone(), ..batch.clone() });
-                let batch = late.as_ref().unwrap_or(batch);
                 let forked = self.take(batch, &updates, Some(from), tree, io);
                 if let Offered::Admitted(_, runs) = offer {
                     self.admit(from, batch.id, runs, tree, io);
@@ -213,7 +184,6 @@ impl Ledgers {
             is_counted && on_disk && book.is_some_and(|book| book.gives_evidence_to(from));
         let is_unpublished = book.is_some_and(|book| !book.is_publishing());
         let is_destroyed = self.is_destroyed(id.ledger);
-        let may_be_hidden = self.may_be_hidden(id);
         Some(Holding {
             id,
             on_disk,
@@ -224,9 +194,6 @@ impl Ledgers {
             admissions: self.admissions(from, id, is_evidence),
             is_destroyed,
             is_unpublished,
-            may_be_hidden,
-            is_undecided: may_be_hidden,
-            under,
             in_doubt,
             totals,
         })
@@ -244,9 +211,6 @@ impl Ledgers {
         self.retry_queues.entry(from).and_modify(|it| it.note_answers(holdings.len()));
         for holding in holdings {
             let Holding { id, on_disk, standing, is_destroyed, ref totals, .. } = holding;
-            if !holding.under.is_empty() {
-                self.on_late(from, id, &holding.under, io.disk);
-            }
             if on_disk {
                 self.note_holder(from, id, io);
                 self.note_copy(id, tree, io.disk);
@@ -259,8 +223,6 @@ impl Ledgers {
             if totals.is_some() {
                 self.answers.standings.push((id, standing));
                 self.answers.in_doubt.push((id, holding.in_doubt.clone()));
-                let is_held_back = holding.may_be_hidden || holding.is_undecided;
-                self.answers.held_back.extend(is_held_back.then_some(id));
             }
             if let Some((node, totals)) = holding.totals_at(self.me, &tree.shape) {
                 tree.hear(&[(node, totals.clone())], io.disk);
@@ -281,36 +243,16 @@ impl Ledgers {
         }
     }
 
-    /// A `keeper` was short of the totals in `under` when an inquiry came, and took its batch to be new.
-    fn on_late(&mut self, keeper: EdgeId, id: BatchId, under: &Bytes, disk: &mut dyn Storage) {
-        let held = self.pending.get(id).filter(|it| !it.is_late() && !self.keeps(id.ledger));
-        let Some(held) = held else { return };
-        // A keeper that has started since the batch came may have fetched it in a page.
-        let is_paged = |it| self.arrivals_before_run.get(it).is_some_and(|&it| held.arrival < it);
-        let is_new = self.pending.is_lone(id) && !held.has_come_again;
-        let is_known_elsewhere = held.sole_keeper != Some(keeper)
-            || self.is_overlaid(id)
-            || self.layout.keepers(id.ledger).iter().filter(|&&it| it != keeper).any(is_paged);
-        if is_new && !is_known_elsewhere {
-            self.pending.set_under(id, under.clone(), disk);
-        }
-    }
-
-    /// The question whether `peer` has a batch. A carrier sends a late copy whole, since its name alone
-    /// would [prove](crate::edge::ledger::loss::unproven) it.
+    /// The question whether `peer` has a batch.
     fn question(
-        &mut self,
+        &self,
         peer: EdgeId,
         id: BatchId,
         retry: RetryKind,
         disk: &mut dyn Storage,
     ) -> Offered {
-        let is_carried = !self.keeps(id.ledger);
         // It may have been folded since the retry was planned.
-        let Some(held) = self.pending.get_mut(id) else { return Offered::Id(id) };
-        held.note_told(peer);
-        let is_whole =
-            !matches!(retry, RetryKind::Ask | RetryKind::Repeat) || is_carried && held.is_late();
+        let is_whole = retry == RetryKind::Deliver && self.holds(id);
         let batch = is_whole.then(|| PendingLog::load(id, disk)).flatten();
         batch.map_or(Offered::Id(id), |batch| self.offer_to(peer, batch))
     }
@@ -327,10 +269,6 @@ impl Ledgers {
 
     fn on_keepers_holding(&mut self, keeper: EdgeId, holding: &Holding, io: &mut Io) {
         let &Holding { id, on_disk, folded, .. } = holding;
-        if !holding.under.is_empty() && self.pending.get(id).is_some_and(|held| !held.is_late()) {
-            // The keeper took this copy to be new, but a total may count on it. It must be shown again.
-            return self.ask_keeper(id, keeper, RetryKind::Ask, io.now);
-        }
         if on_disk {
             self.undrained.remove(&id);
         }
@@ -387,7 +325,7 @@ impl Ledgers {
     fn next_retry(&mut self, id: BatchId, is_on_their_disk: bool) -> Option<(RetryKind, u64)> {
         let held = self.pending.get_mut(id)?;
         if !is_on_their_disk {
-            return Some((held.late_turn.map_or(RetryKind::Deliver, RetryKind::DeliverInTurn), 0));
+            return Some((RetryKind::Deliver, 0));
         }
         (held.waits, held.is_probe) = ((held.waits + 1).min(WAITS_MAX), false);
         Some((RetryKind::Repeat, SETTLE_MS << held.waits))
@@ -429,9 +367,7 @@ impl Ledgers {
         self.run_retries(io);
         self.find_stand_ins(io);
         self.find_third_disks(io);
-        let turn_of = |offer: &Offered| self.pending.get(offer.late_batch()?)?.late_turn;
-        for (to, mut offers) in std::mem::take(&mut self.offers) {
-            offers.sort_by_key(turn_of);
+        for (to, offers) in std::mem::take(&mut self.offers) {
             let mut offers = offers.into_iter().peekable();
             while offers.peek().is_some() {
                 let (mut message, mut bytes) = (Vec::new(), 0);
@@ -439,21 +375,7 @@ impl Ledgers {
                     bytes += offer.bytes();
                     message.push(offer);
                 }
-                // The receiver hears the totals in a late batch, so those must pass the barrier.
-                let (late, plain): (Vec<_>, Vec<_>) =
-                    message.into_iter().partition(|it| it.late_batch().is_some());
-                if !plain.is_empty() {
-                    io.send(to, Message::Offer(io.links.session(to), plain));
-                }
-                // A message waits for the turns that it skips, so two that interleave would wait for each other.
-                let is_next =
-                    |a: &_, b: &_| turn_of(b) <= turn_of(a).map(|it| it.saturating_add(1));
-                let lengths = Vec::from_iter(late.chunk_by(is_next).map(<[_]>::len));
-                let mut late = late.into_iter();
-                for length in lengths {
-                    let run = late.by_ref().take(length).collect();
-                    io.links.send_totals(to, Message::Offer(io.links.session(to), run));
-                }
+                io.send(to, Message::Offer(io.links.session(to), message));
             }
         }
         for book in self.books.values_mut() {

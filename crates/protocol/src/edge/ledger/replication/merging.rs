@@ -15,8 +15,6 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use bytes::Bytes;
-
 use crate::{
     LedgerId, Mark, Storage, Update, Updates, WriterId,
     batch::{Batch, BatchId},
@@ -62,7 +60,6 @@ struct Group {
     continued: Vec<bool>,
     /// As in a [`Batch`].
     edits: Vec<u8>,
-    under: Bytes,
     bytes: usize,
 }
 
@@ -76,7 +73,6 @@ impl Group {
             continued: (1..=updates.len()).map(|it| !updates.is_between_writes(it)).collect(),
             updates: updates.unpack(),
             edits: batch.edits.to_vec(),
-            under: batch.under.clone(),
             bytes: batch.bytes(),
         })
     }
@@ -84,9 +80,6 @@ impl Group {
     /// Takes in a batch that starts no earlier than the group, if one batch can stand for both.
     /// Otherwise gives it back.
     fn absorb(&mut self, next: Self) -> Option<Self> {
-        if self.under != next.under {
-            return Some(next);
-        }
         let (start, len) = ((next.base.seq - self.base.seq) as usize, self.updates.len());
         let shared = len.saturating_sub(start).min(next.updates.len());
         // A device's batch is known by the digest of its body, so only one that it has sent can stand for others.
@@ -126,11 +119,7 @@ impl Group {
         let updates = Updates::pack(&self.updates).in_writes(&self.continued);
         let is_whole = updates.end(self.base) == self.end;
         let batch = Batch::stamp(ledger, writer, self.base, &updates, updates.encode()).ok()?;
-        is_whole.then(|| Batch {
-            edits: self.edits.clone().into(),
-            under: self.under.clone(),
-            ..batch
-        })
+        is_whole.then(|| Batch { edits: self.edits.clone().into(), ..batch })
     }
 }
 
@@ -234,9 +223,6 @@ impl Ledgers {
         }
         io.note("batches_merged");
         self.expose_merged(parts, id, tree, io);
-        if let Some(book) = self.books.get_mut(&id.ledger) {
-            book.keep_unproven(parts, &mut tree.cells, io.disk);
-        }
         self.pending.replace(parts, &batch, io.disk);
         if let Some(book) = self.books.get_mut(&id.ledger) {
             book.note_merged(parts, id);

@@ -28,11 +28,7 @@ impl Ledgers {
             true => LISTED_MAX.min(self.tuning.piece_bytes.div_ceil(size_of::<BatchId>())),
             false => LISTED_MAX,
         };
-        // A peer's copy of a late batch may prove it.
-        let is_needless = |id: &BatchId| {
-            self.keeps(id.ledger) && self.pending.get(*id).is_some_and(|it| !it.is_late())
-        };
-        let mut held = self.pending.starting_at(first).filter(is_needless);
+        let mut held = self.pending.starting_at(first).filter(|id| self.keeps(id.ledger));
         (held.by_ref().take(listed).collect(), held.take(LISTED_MAX).count() as u32)
     }
 

@@ -41,7 +41,6 @@ pub(in crate::edge::ledger) struct RetryQueue {
 struct Place {
     is_repeat: bool,
     at: Millis,
-    turn: u64,
     id: BatchId,
 }
 
@@ -53,15 +52,12 @@ pub(in crate::edge::ledger) enum RetryKind {
     Repeat,
     /// The peer lacks it: send it whole.
     Deliver,
-    /// The same for a late batch, which the barrier holds until those of earlier turns have gone.
-    DeliverInTurn(u64),
 }
 
 impl RetryKind {
-    /// Its place in the queue. Late batches go at once and in turn, or held ones would fill the window.
+    /// Its place in the queue.
     fn place(self, at: Millis, id: BatchId) -> Place {
-        let (at, turn) = if let Self::DeliverInTurn(turn) = self { (0, turn) } else { (at, 0) };
-        Place { is_repeat: self == Self::Repeat, at, turn, id }
+        Place { is_repeat: self == Self::Repeat, at, id }
     }
 }
 

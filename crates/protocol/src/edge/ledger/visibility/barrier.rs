@@ -14,7 +14,7 @@
 //!
 //! Cost: a keeper that is sent a batch tells the other mate so. Totals wait for the slower mate.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use driftwood_flow::Combine;
 
@@ -23,7 +23,12 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{Ledgers, Offered, book::Book, book::pending_log::Held, book::slice::Slice},
+        ledger::{
+            Ledgers, Offered,
+            book::Book,
+            book::pending_log::{Held, PendingLog},
+            book::slice::Slice,
+        },
         links::{Clearance, Links, Written},
         message::{Message, Resting},
         tree::{ClosedSlots, Node, Slot, Tree, Vector},
@@ -87,7 +92,7 @@ fn is_answering(mate: EdgeId, io: &Io) -> bool {
 fn objection(book: &Book, to: EdgeId, message: &Message, is_serving: bool) -> Option<Clearance> {
     match message {
         // A keeper needs these before it can have the book.
-        Message::Offer(..) | Message::Edits { .. } | Message::Page { .. } => None,
+        Message::Edits { .. } | Message::Page { .. } => None,
         Message::Answer(answer) if answer.next_carried.is_some() => None,
         _ if !book.mates.contains(&to) => Some(Clearance::Held),
         // A partner that is catching up may have lost the book. It then asks for that in each question.
@@ -335,7 +340,7 @@ impl Ledgers {
     }
 
     /// Sends the totals that may go. It must end each turn, so that they wait for all that it has counted.
-    pub fn release_totals(&mut self, tree: &mut Tree, io: &mut Io) {
+    pub fn release_totals(&mut self, io: &mut Io) {
         if self.barrier.is_marked && ledgers_among(&self.barrier.places).all(|it| self.keeps(it)) {
             self.mark_carried(false, io.disk);
         }
@@ -343,12 +348,7 @@ impl Ledgers {
         let bare = Vec::from_iter(bare.filter(|(_, book)| !self.cannot_copy(book, io)));
         let Barrier { exposed, places, receivers, next_place, .. } = &mut self.barrier;
         let (now, piece_bytes) = (io.now, self.tuning.piece_bytes);
-        tree.age_rises(now);
-        let explain = |to, message: &Message| {
-            let is_report = matches!(message, Message::Report(_) | Message::Totals(_));
-            tree.explain(&message.totals(to, &tree.shape), is_report, now)
-        };
-        io.links.release(*next_place, now, explain, |links, to, message, place, waited_ms| {
+        io.links.release(*next_place, now, |links, to, message, place, waited_ms| {
             let counted = bare.iter().filter(|(from, _)| *from <= place);
             let is_serving = links.is_serving(to, now);
             let objections =
@@ -356,25 +356,7 @@ impl Ledgers {
             if let Some(worst) = objections.max_by_key(|it| matches!(it, Clearance::Dropped)) {
                 return worst;
             }
-            // Late batches go in turn, or each would wait for the others, and for itself.
-            let offered = match message {
-                Message::Offer(_, offers) => {
-                    Some(BTreeSet::from_iter(offers.iter().filter_map(Offered::late_batch)))
-                }
-                _ => None,
-            };
-            let turn_of = |id| self.pending.get(id)?.late_turn;
-            // One that has been folded meanwhile may have been the last of all.
-            let last_turn =
-                offered.iter().flatten().map(|&id| turn_of(id).unwrap_or(u64::MAX)).max();
-            let is_awaited = |&(_, it): &(&u64, &Exposed)| {
-                offered
-                    .as_ref()
-                    .is_none_or(|own| !own.contains(&it.id) && turn_of(it.id) < last_turn)
-            };
-            // A total may count an earlier batch of the same message, and then rests on its receiver.
-            let is_counted = |it: &Exposed| offered.is_none() || turn_of(it.id) < last_turn;
-            if !exposed.range(..place).any(|(_, it)| is_counted(it)) {
+            if exposed.range(..place).next().is_none() {
                 // A partner's successor must not take totals that rest on the partner's disk.
                 return match counted.into_iter().any(|(_, book)| !book.behind.is_empty()) {
                     true => Clearance::RestingOnReceiver { enclosed: vec![], ledgers: vec![] },
@@ -387,18 +369,14 @@ impl Ledgers {
             *first_lacked = lacked.map_or(*next_place, |(&place, _)| place);
             // Totals that rest on the receiver hold up its own, so a third disk is given its chance.
             let is_overdue = waited_ms >= links.detour_ms();
-            let has_no_third =
-                is_overdue || offered.is_some() || links.alive(now).all(|it| it == to);
+            let has_no_third = is_overdue || links.alive(now).all(|it| it == to);
             if !has_no_third || links.may_be_dead(to) {
                 return Clearance::Held;
             }
             // A slow receiver takes long to confirm what it is sent. A few batches go with the totals.
             let (mut enclosed, mut room_bytes) =
                 (Vec::new(), if is_overdue { piece_bytes } else { 0 });
-            let before = exposed
-                .range((*first_lacked).min(place)..place)
-                .filter(is_awaited)
-                .map(|(_, it)| it.id);
+            let before = exposed.range((*first_lacked).min(place)..place).map(|(_, it)| it.id);
             for id in before.filter(|&id| is_lacked(id)) {
                 match self.pending.get(id).map(Held::body_bytes) {
                     Some(bytes) if bytes + size_of::<Batch>() <= room_bytes => {
@@ -415,7 +393,8 @@ impl Ledgers {
                 let mut own = from_first.take_while(|(id, _)| id.ledger == ledger);
                 own.any(|(&id, &at)| at < place && is_short(id))
             });
-            let enclosed = self.pending.load_in_turn(enclosed, io.disk);
+            let enclosed =
+                enclosed.into_iter().filter_map(|id| PendingLog::load(id, io.disk)).collect();
             Clearance::RestingOnReceiver { enclosed, ledgers: ledgers.collect() }
         });
     }

@@ -140,11 +140,6 @@ impl Ledgers {
         }
     }
 
-    /// What this edge's own books have counted and shown of a sum.
-    pub fn shown_total(&self, slot: Slot) -> u64 {
-        self.books.values().map(|book| book.shown_sum(slot)).fold(0, u64::saturating_add)
-    }
-
     /// About how many cells have counts that the tree does not show yet. It may stop counting at `most`.
     pub fn unshown_count(&self, most: usize) -> usize {
         let count = |it: &Book| it.applied_totals.changed_count(most) + it.withheld.unshown_cells();

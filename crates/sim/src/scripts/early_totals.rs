@@ -1,9 +1,9 @@
 //! Totals that a keeper cannot judge at once: one that may have overtaken a report, and one that the
-//! count has passed. Most scripts play a history beyond the guarantee beside its twin within it.
+//! count has passed. Neither holds up an add. Most scripts play a history beyond the guarantee beside its twin within it.
 
 use driftwood_protocol::device::{Stage, WriteId};
 
-use super::{orphans::Loss, *};
+use super::{lost_totals::Loss, *};
 
 const D: EdgeId = EdgeId(3);
 const E: EdgeId = EdgeId(4);
@@ -22,7 +22,10 @@ impl World {
 /// that add, and knows of no lost disk. Gives the three edges that have it, and the routes to them.
 pub(super) fn with_a_total_ahead_of_its_report() -> Result<(World, Vec<EdgeId>, Vec<Route>)> {
     // The first two ledgers have a parent, and the third's keepers hold only that.
-    let mut world = settled_without_shares(9)?;
+    bring_a_total_ahead_of_its_report(settled_tall(9)?)
+}
+
+fn bring_a_total_ahead_of_its_report(mut world: World) -> Result<(World, Vec<EdgeId>, Vec<Route>)> {
     let routes = world.cut_off(&[A, B, C, F]);
     world.run_for(15_000)?;
     assert_eq!(world.add_and_wait(D, 5)?, Told::Safe);
@@ -40,18 +43,18 @@ pub(super) fn with_a_total_ahead_of_its_report() -> Result<(World, Vec<EdgeId>, 
 }
 
 #[test]
-fn an_add_under_a_total_that_seems_only_early_is_not_safe_until_that_is_explained() -> Result<()> {
+fn an_add_under_a_total_that_may_be_early_or_lost_is_safe_at_once() -> Result<()> {
     for (is_lost, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
         let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
         let write = world.add_and_sync_briefly(3, A, 1)?;
         world.run_for(1500)?;
-        assert_eq!(world.phones[0].device.stage(write), Stage::Saved);
+        assert!(world.phones[0].device.stage(write) >= Stage::Safe);
         if restarts {
             world.kill(A);
         }
         holders.iter().filter(|_| is_lost).for_each(|&edge| world.wipe(edge));
         world.network.mend(&away);
-        let (stage, count) = if is_lost { (Stage::InDoubt, 5) } else { (Stage::Folded, 8) };
+        let (stage, count) = (Stage::Folded, if is_lost { 5 } else { 8 });
         assert_eq!((world.visit(&[A; 6])?, world.impressions()?), (stage, vec![count; 9]));
         world.heal_and_judge()?;
     }
@@ -59,7 +62,7 @@ fn an_add_under_a_total_that_seems_only_early_is_not_safe_until_that_is_explaine
 }
 
 #[test]
-fn a_phone_waits_within_its_sync_for_the_report_of_an_early_total() -> Result<()> {
+fn a_phone_does_not_wait_for_the_report_of_an_early_total() -> Result<()> {
     for edge in [A, F] {
         let (mut world, _, away) = with_a_total_ahead_of_its_report()?;
         let reach = |world: &mut World, issuer| {
@@ -70,7 +73,7 @@ fn a_phone_waits_within_its_sync_for_the_report_of_an_early_total() -> Result<()
         // F may ask any keeper.
         reach(&mut world, A)?;
         let write = world.add_and_sync_briefly(3, edge, 1)?;
-        assert_eq!(world.phones[0].device.stage(write), Stage::Saved, "at {edge:?}");
+        assert!(edge != A || world.phones[0].device.stage(write) >= Stage::Safe);
         world.network.mend(&away);
         // This brings the other ledger's total sooner than a link that has long been down would.
         reach(&mut world, D)?;
@@ -84,7 +87,7 @@ fn a_phone_waits_within_its_sync_for_the_report_of_an_early_total() -> Result<()
 fn an_early_total_holds_up_no_add_to_another_key() -> Result<()> {
     let (mut world, ..) = with_a_total_ahead_of_its_report()?;
     world.add_and_sync_briefly(3, A, 1)?;
-    // After the pause, A suspects the total.
+    // After the pause, A has reviewed the total.
     for pause_ms in [0, 8000] {
         world.run_for(pause_ms)?;
         world.write_on_phone(1, (relation("impressions"), 1, TallyOp::Add(1)))?;
@@ -93,21 +96,20 @@ fn an_early_total_holds_up_no_add_to_another_key() -> Result<()> {
         let device = &world.phones[1].device;
         assert!(device.stage(WriteId(device.status().saved)) >= Stage::Safe);
     }
-    assert_eq!(world.add_and_visit(1, &[A])?, Stage::Saved);
+    assert!(world.add_and_visit(1, &[A])? >= Stage::Safe);
     Ok(())
 }
 
 #[test]
-fn a_phones_later_add_shows_while_its_first_waits_under_an_early_total() -> Result<()> {
-    // After the pause, A suspects the total.
+fn a_phones_later_add_shows_while_its_first_is_under_an_early_total() -> Result<()> {
+    // After the pause, A has reviewed the total.
     for pause_ms in [2000, 8000] {
         let (mut world, _, away) = with_a_total_ahead_of_its_report()?;
         let first = world.add_and_sync_briefly(3, A, 1)?;
         world.run_for(pause_ms)?;
         world.write_on_phone(0, (relation("impressions"), 1, TallyOp::Add(6)))?;
-        // A device calls a write safe only with all that it wrote before.
-        assert_eq!(world.visit(&[A])?, Stage::Saved);
-        assert_eq!(world.phones[0].device.stage(first), Stage::Saved);
+        assert!(world.visit(&[A])? >= Stage::Safe);
+        assert!(world.phones[0].device.stage(first) >= Stage::Safe);
         let replica = world.edge(A).context("it runs")?.replica();
         assert_eq!(replica.level(relation("impressions"), &1.into()).up, 1 + 6);
         world.network.mend(&away);
@@ -148,17 +150,17 @@ fn while_the_third_copy_is_away(on_phone: bool) -> Result<(World, Vec<Route>)> {
 #[test]
 fn a_third_copy_explains_a_total_that_a_new_add_has_passed() -> Result<()> {
     let (mut world, away) = while_the_third_copy_is_away(false)?;
-    assert_eq!(world.add_and_visit(7, &[C])?, Stage::Saved);
+    assert!(world.add_and_visit(7, &[C])? >= Stage::Safe);
     world.network.mend(&away);
-    world.assert_exact_or_in_doubt(Loss::Two, 12)
+    world.assert_exact_but_for(Loss::Two, 12)
 }
 
 #[test]
 fn a_third_copy_explains_a_total_though_its_phone_has_sent_a_longer_batch() -> Result<()> {
     let (mut world, away) = while_the_third_copy_is_away(true)?;
-    assert_eq!(world.add_and_visit(2, &[C, C])?, Stage::Saved);
+    assert!(world.add_and_visit(2, &[C, C])? >= Stage::Safe);
     world.network.mend(&away);
-    world.assert_exact_or_in_doubt(Loss::Two, 7)
+    world.assert_exact_but_for(Loss::Two, 7)
 }
 
 #[test]
@@ -168,7 +170,7 @@ fn a_third_copy_explains_a_total_though_its_keepers_have_restarted() -> Result<(
     [A, B, C].into_iter().for_each(|edge| world.kill(edge));
     world.run_for(8000)?;
     world.network.mend(&away);
-    world.assert_exact_or_in_doubt(Loss::Two, 5)
+    world.assert_exact_but_for(Loss::Two, 5)
 }
 
 #[test]
@@ -179,7 +181,7 @@ fn a_third_copy_explains_a_total_that_was_passed_before_its_phone_sent_it_again(
     world.run_for(4000)?;
     world.visit(&[C, C])?;
     world.network.mend(&away);
-    world.assert_exact_or_in_doubt(Loss::Two, 12)
+    world.assert_exact_but_for(Loss::Two, 12)
 }
 
 #[test]
@@ -194,7 +196,7 @@ fn a_third_copy_explains_a_total_though_a_client_brings_it_to_that_stand_in() ->
         world.run_for(pause_ms)?;
         world.network.mend(&away);
         world.commit(stand_in, &stamp)?;
-        world.assert_exact_or_in_doubt(Loss::Two, 8)?;
+        world.assert_exact_but_for(Loss::Two, 8)?;
     }
     Ok(())
 }
@@ -212,12 +214,12 @@ fn a_stand_in_shows_its_third_copy_before_an_inquiry_lets_go_of_it() -> Result<(
         world.run_for(pause_ms)?;
         world.network.mend(&away);
         world.commit(stand_in, &stamp)?;
-        world.assert_exact_or_in_doubt(Loss::Two, 8)?;
+        world.assert_exact_but_for(Loss::Two, 8)?;
     }
     Ok(())
 }
 
-/// The two histories in stop 2 of the promises: P's add arrives from D, or Q's from F.
+/// Two histories that no survivor can tell apart: P's add arrives from D, or Q's from F.
 #[test]
 fn a_surviving_write_passes_for_a_lost_one_that_no_survivor_has_heard_of() -> Result<()> {
     for (arrives_from, stays_at) in [(D, F), (F, D)] {
@@ -254,7 +256,7 @@ fn another_write_in_a_carriers_backlog_passes_for_the_third_copy() -> Result<()>
     world.network.mend(&routes);
     world.run_for(12_000)?;
     for (mut world, away) in [(world, away), while_the_third_copy_is_away(false)?] {
-        assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved);
+        assert!(world.add_and_visit(3, &[C])? >= Stage::Safe);
         world.network.mend(&away);
         assert_eq!((world.visit(&[C; 5])?, world.impressions()?), (Stage::Folded, vec![8; 6]));
     }
@@ -279,23 +281,23 @@ fn while_both_mates_are_gone(loss: Loss) -> Result<(World, Vec<Route>)> {
 const TWINS: [Loss; 2] = [Loss::Pact, Loss::Two];
 
 #[test]
-fn an_adds_own_copy_at_a_stand_in_does_not_pass_for_the_lost_write() -> Result<()> {
+fn an_add_that_a_stand_in_copies_under_a_total_counts_once() -> Result<()> {
     for loss in TWINS {
         for restarted in [&[][..], &[C], &[C, D, E, F]] {
             let (mut world, away) = while_both_mates_are_gone(loss)?;
-            assert_eq!(world.add_and_visit(7, &[C, C])?, Stage::Saved, "{loss:?}");
+            assert!(world.add_and_visit(7, &[C, C])? >= Stage::Safe, "{loss:?}");
             restarted.iter().for_each(|&edge| world.kill(edge));
             world.run_for(8000)?;
-            assert_eq!(world.visit(&[C, C])?, Stage::Saved, "{loss:?}, {restarted:?}");
+            assert!(world.visit(&[C, C])? >= Stage::Safe, "{loss:?}, {restarted:?}");
             world.network.mend(&away);
-            world.assert_exact_or_in_doubt(loss, 12)?;
+            world.assert_exact_but_for(loss, 12)?;
         }
     }
     Ok(())
 }
 
 #[test]
-fn late_copies_of_an_add_that_is_sent_again_do_not_outweigh_its_third_copy() -> Result<()> {
+fn an_add_that_is_sent_again_to_each_keeper_counts_once_beside_its_third_copy() -> Result<()> {
     for edges in [&[C, C][..], &[A, B, C], &[D, E, F, C]] {
         let (mut world, away) = while_the_third_copy_is_away(true)?;
         // Each keeper takes the add by itself, and C gives it to a stand-in.
@@ -303,13 +305,13 @@ fn late_copies_of_an_add_that_is_sent_again_do_not_outweigh_its_third_copy() -> 
         world.run_for(8000)?;
         world.add_and_visit(7, edges)?;
         world.network.mend(&[apart, away].concat());
-        world.assert_exact_or_in_doubt(Loss::Two, 12)?;
+        world.assert_exact_but_for(Loss::Two, 12)?;
     }
     Ok(())
 }
 
 #[test]
-fn an_adds_own_copy_at_a_mate_does_not_pass_for_the_lost_write() -> Result<()> {
+fn an_add_that_reaches_the_mates_before_the_total_counts_once() -> Result<()> {
     for loss in TWINS {
         let (mut world, away) = while_both_mates_are_gone(loss)?;
         let alone = world.isolate(C);
@@ -318,15 +320,15 @@ fn an_adds_own_copy_at_a_mate_does_not_pass_for_the_lost_write() -> Result<()> {
         world.network.mend(&[away, alone].concat());
         let apart = world.cut_off(&[A, B, C]);
         world.run_for(8000)?;
-        assert_eq!(world.visit(&[C, A, B])?, Stage::Saved, "{loss:?}");
+        assert!(world.visit(&[C, A, B])? >= Stage::Safe, "{loss:?}");
         world.network.mend(&apart);
-        world.assert_exact_or_in_doubt(loss, 12)?;
+        world.assert_exact_but_for(loss, 12)?;
     }
     Ok(())
 }
 
 #[test]
-fn an_adds_own_copy_at_the_carrier_that_took_it_does_not_pass_for_the_lost_write() -> Result<()> {
+fn an_add_that_is_carried_to_a_keeper_under_a_total_counts_once() -> Result<()> {
     for loss in TWINS {
         let (mut world, away) = while_both_mates_are_gone(loss)?;
         let stand_ins = world.carriers();
@@ -337,42 +339,42 @@ fn an_adds_own_copy_at_the_carrier_that_took_it_does_not_pass_for_the_lost_write
             world.sync(1, edge)?;
             world.run_for(4000)?;
         }
-        assert_eq!(world.add_and_visit(7, &carriers)?, Stage::Saved, "{loss:?}");
+        assert!(world.add_and_visit(7, &carriers)? >= Stage::Safe, "{loss:?}");
         world.kill(C);
         world.run_for(8000)?;
-        assert_eq!(world.visit(&[C, C])?, Stage::Saved, "{loss:?}");
+        assert!(world.visit(&[C, C])? >= Stage::Safe, "{loss:?}");
         world.network.mend(&away);
-        world.assert_exact_or_in_doubt(loss, 12)?;
+        world.assert_exact_but_for(loss, 12)?;
     }
     Ok(())
 }
 
 #[test]
-fn an_add_that_a_wiped_mate_adopts_does_not_pass_for_the_lost_write() -> Result<()> {
-    let (mut world, away) = super::orphans::while_the_search_waits(Loss::Pact)?;
+fn an_add_that_a_wiped_mate_adopts_under_a_lost_total_counts_once() -> Result<()> {
+    let (mut world, away) = super::lost_totals::while_the_search_waits(Loss::Pact)?;
     // Until then they fold nothing, since the edge that is away may have a copy of their book.
     [A, B].into_iter().try_for_each(|edge| world.ask(edge, Request::StopWaiting).map(drop))?;
-    assert_eq!(world.add_and_visit(7, &[C, C])?, Stage::Saved);
+    assert!(world.add_and_visit(7, &[C, C])? >= Stage::Safe);
     assert_eq!(world.status(C).ledgers[0].unfolded_batches, 0, "the script has gone astray");
     world.wipe(A);
     world.run_for(12_000)?;
-    assert_eq!(world.visit(&[C, A])?, Stage::Saved);
+    assert!(world.visit(&[C, A])? >= Stage::Safe);
     world.network.mend(&away);
-    world.assert_exact_or_in_doubt(Loss::Pact, 12)
+    world.assert_exact_but_for(Loss::Pact, 12)
 }
 
 #[test]
-fn an_add_that_passes_a_total_of_several_ledgers_is_in_doubt_if_that_is_lost() -> Result<()> {
+fn an_add_that_passes_a_total_of_several_ledgers_counts_on_top_unless_that_is_lost() -> Result<()> {
     for (lost_disks, restarts) in [(3, false), (3, true), (2, false), (2, true)] {
         let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
         holders[..lost_disks].iter().for_each(|&edge| world.wipe(edge));
         world.run_for(12_000)?;
-        assert_eq!(world.add_and_visit(7, &[A, A])?, Stage::Saved);
+        assert!(world.add_and_visit(7, &[A, A])? >= Stage::Safe);
         [A, B, C].into_iter().filter(|_| restarts).for_each(|edge| world.kill(edge));
         world.run_for(8000)?;
-        assert_eq!(world.visit(&[A, B])?, Stage::Saved);
+        assert!(world.visit(&[A, B])? >= Stage::Safe);
         world.network.mend(&away);
-        let (stage, count) = if lost_disks > 2 { (Stage::InDoubt, 7) } else { (Stage::Folded, 12) };
+        let (stage, count) = (Stage::Folded, if lost_disks > 2 { 7 } else { 12 });
         assert_eq!((world.visit(&[A; 6])?, world.impressions()?), (stage, vec![count; 9]));
         world.heal_and_judge()?;
     }
@@ -380,8 +382,7 @@ fn an_add_that_passes_a_total_of_several_ledgers_is_in_doubt_if_that_is_lost() -
 }
 
 #[test]
-fn an_add_that_passes_a_total_which_seemed_only_early_ends_in_doubt_if_that_is_lost() -> Result<()>
-{
+fn a_phone_ends_equal_though_its_add_passed_a_total_before_that_was_lost() -> Result<()> {
     for restarts in [false, true] {
         let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
         world.add_and_sync_briefly(7, A, 3)?;
@@ -390,24 +391,29 @@ fn an_add_that_passes_a_total_which_seemed_only_early_ends_in_doubt_if_that_is_l
         }
         holders.iter().for_each(|&edge| world.wipe(edge));
         world.network.mend(&away);
-        assert_eq!((world.visit(&[A; 6])?, world.impressions()?), (Stage::InDoubt, vec![7; 9]));
+        assert_eq!((world.visit(&[A; 6])?, world.impressions()?), (Stage::Folded, vec![7; 9]));
+        world.heal_and_judge()?;
     }
     Ok(())
 }
 
 #[test]
-fn a_client_over_http_waits_for_the_report_of_an_early_total() -> Result<()> {
+fn a_client_over_http_does_not_wait_for_the_report_of_an_early_total() -> Result<()> {
     for (edge, is_lost) in [(A, false), (A, true), (F, false), (F, true)] {
         let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
         let stamp = world.prepare_add(A, 3)?;
         let commit = Request::Commit(stamp.stamp, Durability::Safe);
         world.call(edge, commit, Call::Operator(Job::Write(vec![stamp.claim])));
         world.run_for(300)?;
-        assert_eq!(world.record.claims[stamp.claim].told, Told::Nothing, "at {edge:?}");
+        let told = world.record.claims[stamp.claim].told;
+        assert!(edge != A || told == Told::Safe, "{told:?}");
         holders.iter().filter(|_| is_lost).for_each(|&edge| world.wipe(edge));
         world.network.mend(&away);
         world.run_for(20_000)?;
-        assert_eq!(world.record.claims[stamp.claim].told == Told::Safe, !is_lost, "at {edge:?}");
+        assert_eq!(world.record.claims[stamp.claim].told, Told::Safe, "at {edge:?}");
+        // The stamp was prepared on the total of 5, and shows on top of that.
+        assert!(world.read_level(edge, "impressions")? >= 8);
+        world.heal_and_judge()?;
     }
     Ok(())
 }
@@ -422,7 +428,7 @@ fn a_third_copy_explains_only_its_own_updates_and_only_once() -> Result<()> {
         // The phone is not told "safe", so it sends this add with its next.
         let alone = Vec::from_iter([B, D, E, F].into_iter().flat_map(|it| [(A, it), (it, A)]));
         world.network.cut(&alone);
-        assert_eq!(world.add_and_visit(5, &[A])?, Stage::Saved);
+        assert!(world.add_and_visit(5, &[A])? == Stage::Saved);
         world.network.mend(&alone);
         world.run_for(12_000)?;
         let survivors = world.carriers();
@@ -437,18 +443,18 @@ fn a_third_copy_explains_only_its_own_updates_and_only_once() -> Result<()> {
         world.run_for(12_000)?;
         assert_eq!(world.status(C).ledgers[0].uncounted, 10, "the script has gone astray");
         // The phone sends the 5 again, in one batch with a new 7.
-        assert_eq!(world.add_and_visit(7, &[C, C])?, Stage::Saved);
+        assert!(world.add_and_visit(7, &[C, C])? >= Stage::Safe);
         [A, B, C].into_iter().filter(|_| restarts).for_each(|edge| world.kill(edge));
         world.run_for(8000)?;
         world.network.mend(&away);
-        assert_eq!((world.visit(&[C; 6])?, world.impressions()?), (Stage::InDoubt, vec![12; 6]));
+        assert_eq!((world.visit(&[C; 6])?, world.impressions()?), (Stage::Folded, vec![12; 6]));
+        world.heal_and_judge()?;
     }
     Ok(())
 }
 
-/// The total that a late batch names may count the late batches before it.
 #[test]
-fn late_batches_leave_in_the_order_that_they_came_though_their_keeper_restarts() -> Result<()> {
+fn batches_under_an_early_total_leave_a_cut_off_keeper_though_it_restarts() -> Result<()> {
     for (restarts, phones) in [false, true].into_iter().flat_map(|it| [(it, [0, 1]), (it, [1, 0])])
     {
         let (mut world, away) = while_the_third_copy_is_away(false)?;
@@ -468,16 +474,35 @@ fn late_batches_leave_in_the_order_that_they_came_though_their_keeper_restarts()
         let is_mate = |edge| [A, B].contains(&edge);
         alone.retain(|&(from, to)| !is_mate(from) && !is_mate(to));
         world.network.mend(&alone);
-        for _ in 0..10_000 {
-            world.run_for(2)?;
-            let [earlier, later] = [first, first + 1].map(|it| &world.record.claims[it].spread);
-            assert!(
-                earlier.may_be_published() || later.holders.is_subset(&earlier.holders),
-                "{later:?} has overtaken {earlier:?}"
-            );
-        }
+        // After each commit, the world checks that no edge shows an add which has not spread.
+        world.run_for(20_000)?;
         let holders = &world.record.claims[first + 1].spread.holders;
         assert!(others.iter().any(|it| holders.contains(it)), "the script has gone astray");
+        world.network.mend(&[away, [A, B].map(|it| [(it, C), (C, it)]).concat()].concat());
+        world.assert_exact_but_for(Loss::Two, 19)?;
+    }
+    Ok(())
+}
+
+/// An earlier loss, which the keepers have dealt with, changes nothing.
+#[test]
+fn an_early_total_begins_no_roll_call_and_no_epoch_however_long_the_split() -> Result<()> {
+    for (split_ms, has_lost_a_disk) in [(0, false), (60_000, false), (0, true), (60_000, true)] {
+        let mut world = settled_tall(9)?;
+        if has_lost_a_disk {
+            world.wipe(B);
+        }
+        world.run_for(30_000)?;
+        let epochs = world.times_anywhere("updates_perhaps_hidden");
+        let (mut world, _, away) = bring_a_total_ahead_of_its_report(world)?;
+        world.add_and_sync_briefly(3, A, 1)?;
+        world.run_for(split_ms)?;
+        world.network.mend(&away);
+        assert_eq!((world.visit(&[A; 10])?, world.impressions()?), (Stage::Folded, vec![8; 9]));
+        assert_eq!(
+            [world.times_anywhere("roll_calls"), world.times_anywhere("updates_perhaps_hidden")],
+            [0, epochs]
+        );
     }
     Ok(())
 }

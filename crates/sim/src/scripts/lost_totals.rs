@@ -1,4 +1,4 @@
-//! Totals that have outlived their batches, and what is said of the updates that they hide.
+//! Totals that have outlived their batches, the adds that they hide, and the check that finds them.
 
 use driftwood_protocol::{
     LedgerId,
@@ -61,19 +61,24 @@ impl World {
         Ok(routes)
     }
 
-    /// After two losses the phone's last add must be folded, and the count `sum`. Otherwise it must be in doubt.
-    pub(super) fn assert_exact_or_in_doubt(&mut self, loss: Loss, sum: u64) -> Result<()> {
-        let stage = self.visit(&[C; 5])?;
-        assert_eq!(
-            stage,
-            if loss == Loss::Two { Stage::Folded } else { Stage::InDoubt },
-            "{loss:?}"
-        );
-        assert!(
-            self.impressions()?.iter().all(|&it| (it == sum) == (loss == Loss::Two)),
-            "{loss:?}"
-        );
+    /// The phone's last add must be folded, and the count `sum`. After a third loss it lacks the lost 5, but
+    /// does not fall below those, and every keeper reports what is left of them.
+    pub(super) fn assert_exact_but_for(&mut self, loss: Loss, sum: u64) -> Result<()> {
+        let in_books = if loss == Loss::Two { sum } else { sum - 5 };
+        assert_eq!(self.visit(&[C; 5])?, Stage::Folded, "{loss:?}");
+        assert!(self.impressions()?.iter().all(|&it| it == in_books.max(5)), "{loss:?}");
+        self.run_for(10_000)?;
+        for keeper in [A, B, C] {
+            let lost = self.status(keeper).ledgers[0].lost;
+            assert_eq!(lost, 5_u64.saturating_sub(in_books), "{loss:?}, at edge {keeper}");
+        }
         self.heal_and_judge().map(drop)
+    }
+
+    /// How often `event` has happened in the edges' present runs.
+    pub(super) fn times_anywhere(&mut self, event: &str) -> u64 {
+        let edges = Vec::from_iter(self.layout.edges());
+        edges.into_iter().filter_map(|it| self.status(it).events.get(event).copied()).sum()
     }
 
     /// For 30 s, phone 0 adds 1 and syncs at C every `gap_ms`.
@@ -129,28 +134,31 @@ fn with_a_lost_total_of_five() -> Result<World> {
 }
 
 #[test]
-fn a_write_is_in_doubt_as_a_whole_if_a_lost_total_hides_its_first_add() -> Result<()> {
+fn a_write_folds_though_a_lost_total_hides_its_first_add() -> Result<()> {
     let mut world = with_a_lost_total_of_five()?;
     let add = |key| (relation("impressions"), key, TallyOp::Add(1));
     world.write_together_on_phone(0, &[add(0), add(1)])?;
-    assert_eq!(world.visit(&[C; 3])?, Stage::InDoubt);
-    // The doubt ends with that write.
+    assert_eq!(world.visit(&[C; 3])?, Stage::Folded);
     world.write_on_phone(0, add(1))?;
     assert_eq!(world.visit(&[C; 3])?, Stage::Folded);
     world.heal_and_judge().map(drop)
 }
 
 #[test]
-fn an_edge_stamps_its_adds_for_another_ledger_than_the_one_with_a_lost_total() -> Result<()> {
+fn an_edge_shows_its_own_adds_on_top_of_a_lost_total() -> Result<()> {
     let mut world = with_a_lost_total_of_five()?;
     for (edge, amount) in [(A, 3), (B, 7), (C, 1), (D, 100)] {
+        let before = world.read_level(edge, "impressions")?;
         assert_eq!(world.add_and_wait(edge, amount)?, Told::Safe);
+        assert!(world.read_level(edge, "impressions")? >= before + amount as u64);
     }
-    assert_eq!(world.impressions()?, [116; 6]);
+    // Each shows at once at its own edge, and at most the lost 5 are hidden in the end.
+    world.run_for(10_000)?;
+    assert!(world.impressions()?.iter().all(|it| (111..=116).contains(it)));
     world.heal_and_judge().map(drop)
 }
 
-/// Each add that the total hides begins an epoch. See `journal/bugs/epochs-starved-roll-calls.md`.
+/// Adds that the total hides begin epochs. See `journal/bugs/epochs-starved-roll-calls.md`.
 #[test]
 fn a_lost_total_is_found_though_adds_go_on_under_it() -> Result<()> {
     for (gap_ms, delay_ms) in [(50, 20), (100, 20), (200, 20), (500, 20), (50, 200), (50, 400)] {
@@ -161,10 +169,9 @@ fn a_lost_total_is_found_though_adds_go_on_under_it() -> Result<()> {
         world.mix.weather.delay_ms = delay_ms;
         world.add_steadily(gap_ms)?;
         assert_eq!(world.impressions()?, [1000; 6], "with an add every {gap_ms} ms");
-        // Only those may be safe that C took before it had heard the total.
-        let status = world.phones[0].device.status();
-        assert!(status.safe * gap_ms < 5000, "{status:?}");
-        assert!(status.in_doubt * gap_ms > 20_000, "{status:?}");
+        let (status, ledger) = (world.phones[0].device.status(), world.status(A).ledgers.remove(0));
+        assert!(status.in_doubt == 0 && status.safe * gap_ms > 20_000, "{status:?}");
+        assert!(ledger.lost > 0 && ledger.lost == ledger.uncounted, "{ledger:?}");
         world.heal_and_judge()?;
     }
     Ok(())
@@ -172,22 +179,22 @@ fn a_lost_total_is_found_though_adds_go_on_under_it() -> Result<()> {
 
 /// Seeds 50020227 and 60501310 of `--double-losses --slow-links`.
 #[test]
-fn an_add_that_passes_a_lost_total_during_the_search_is_in_doubt() -> Result<()> {
+fn a_phone_ends_equal_though_its_add_passes_a_lost_total_before_that_is_found() -> Result<()> {
     for loss in LOSSES {
         // The phone asks its keeper's mate too, and the last amount is just the one that was lost.
         for (amount, edges) in [(7, &[C][..]), (7, &[C, B, D]), (5, &[D, A])] {
             let (mut world, away) = while_the_search_waits(loss)?;
             let stage = world.add_and_visit(amount, edges)?;
-            assert!(loss == Loss::Two || stage == Stage::Saved, "{loss:?}: {stage:?}");
+            assert!(stage >= Stage::Safe, "{loss:?}: {stage:?}");
             world.network.mend(&away);
-            world.assert_exact_or_in_doubt(loss, 5 + amount as u64)?;
+            world.assert_exact_but_for(loss, 5 + amount as u64)?;
         }
     }
     Ok(())
 }
 
 #[test]
-fn what_a_search_holds_back_outlives_a_restart() -> Result<()> {
+fn it_does_so_too_if_the_keepers_restart_meanwhile() -> Result<()> {
     for loss in LOSSES {
         for (amount, restarted) in [(3, &[C][..]), (3, &[A, B, C]), (7, &[A, B, C])] {
             let (mut world, away) = while_the_search_waits(loss)?;
@@ -199,16 +206,16 @@ fn what_a_search_holds_back_outlives_a_restart() -> Result<()> {
             restarted.iter().for_each(|&edge| world.kill(edge));
             world.run_for(8000)?;
             let stage = world.visit(&[C])?;
-            assert!(loss == Loss::Two || stage == Stage::Saved, "{loss:?}: {stage:?}");
+            assert!(stage >= Stage::Safe, "{loss:?}: {stage:?}");
             world.network.mend(&away);
-            world.assert_exact_or_in_doubt(loss, 5 + amount as u64)?;
+            world.assert_exact_but_for(loss, 5 + amount as u64)?;
         }
     }
     Ok(())
 }
 
 #[test]
-fn an_add_is_held_back_from_the_moment_that_its_keeper_hears_a_lost_total() -> Result<()> {
+fn a_lost_total_is_found_though_it_reaches_its_keepers_after_their_recovery() -> Result<()> {
     for loss in LOSSES {
         // Only one edge keeps the total, and it is away while the keepers recover.
         let mut world = loss.cluster(6)?;
@@ -233,16 +240,16 @@ fn an_add_is_held_back_from_the_moment_that_its_keeper_hears_a_lost_total() -> R
             world.run_for(10)?;
         }
         let stage = world.add_and_visit(3, &[A])?;
-        assert!(loss == Loss::Two || matches!(stage, Stage::Saved | Stage::InDoubt), "{stage:?}");
-        world.assert_exact_or_in_doubt(loss, 8)?;
+        assert!(stage >= Stage::Safe, "{stage:?}");
+        world.assert_exact_but_for(loss, 8)?;
     }
     Ok(())
 }
 
 #[test]
-fn a_lost_total_above_the_leaf_holds_adds_back_at_once_too() -> Result<()> {
+fn a_lost_total_above_the_leaf_is_found_too() -> Result<()> {
     // The first two ledgers have a parent, and the third's keepers hold only that.
-    let mut world = settled_without_shares(9)?;
+    let mut world = settled_tall(9)?;
     let routes = world.outlive_a_batch(&[C, D, E, F])?;
     world.network.mend(&routes);
     while world.read_level(C, "impressions")? < 5 {
@@ -252,8 +259,8 @@ fn a_lost_total_above_the_leaf_holds_adds_back_at_once_too() -> Result<()> {
         world.run_for(200)?;
     }
     let stage = world.add_and_visit(3, &[C])?;
-    assert!(matches!(stage, Stage::Saved | Stage::InDoubt), "{stage:?}");
-    world.assert_exact_or_in_doubt(Loss::Three, 8)?;
+    assert!(stage >= Stage::Safe, "{stage:?}");
+    world.assert_exact_but_for(Loss::Three, 8)?;
     world.run_for(2000)?;
     let ledger = world.status(C).ledgers.remove(0);
     assert_eq!((ledger.uncounted, ledger.lost), (0, 2));
@@ -275,7 +282,7 @@ fn what_a_search_has_found_outlives_a_restart() -> Result<()> {
         world.run_for(2000)?;
         assert_eq!(world.status(C).ledgers[0].lost, if loss == Loss::Two { 0 } else { 5 });
         let stage = world.add_and_visit(7, &[C, C])?;
-        assert_eq!(stage, if loss == Loss::Two { Stage::Folded } else { Stage::InDoubt });
+        assert_eq!(stage, Stage::Folded);
         assert_eq!(world.read_level(C, "impressions")?, if loss == Loss::Two { 12 } else { 7 });
         assert_eq!(world.status(C).ledgers[0].lost, 0);
     }
@@ -298,7 +305,7 @@ fn an_add_that_is_sent_again_under_its_own_total_is_safe_after_two_lost_disks() 
     world.visit(&[C, C])?;
     assert_eq!(world.status(C).ledgers[0].uncounted, 0, "the script has gone astray");
     world.network.mend(&away);
-    world.assert_exact_or_in_doubt(Loss::Two, 5)
+    world.assert_exact_but_for(Loss::Two, 5)
 }
 
 #[test]
@@ -348,7 +355,7 @@ fn one_lost_disk_and_one_lost_witness_put_no_add_in_doubt() -> Result<()> {
     let stand_ins = world.carriers();
     let apart = world.cut_off(&[&[A, B][..], &stand_ins].concat());
     world.run_for(8000)?;
-    assert_eq!(world.add_and_visit(3, &[C])?, Stage::Saved, "the script has gone astray");
+    assert!(world.add_and_visit(3, &[C])? >= Stage::Safe, "the script has gone astray");
     world.kill(B);
     world.node(B).disk.vouched = false;
     world.network.mend(&apart);
@@ -362,7 +369,7 @@ fn one_lost_disk_and_one_lost_witness_put_no_add_in_doubt() -> Result<()> {
 
 /// Seed 50020548 of `--double-losses --slow-links`.
 #[test]
-fn a_stamp_on_top_of_a_lost_total_hides_no_safe_add_after_a_restart() {
+fn a_stamp_on_top_of_a_lost_total_hides_no_more_than_was_lost() {
     let story = || {
         let mut world = settled(9)?;
         let routes = world.outlive_a_batch(&[C])?;
@@ -383,14 +390,16 @@ fn a_stamp_on_top_of_a_lost_total_hides_no_safe_add_after_a_restart() {
             claims.push(world.write_safely_at(edge, write)?);
         }
         world.run_for(20_000)?;
-        let safe = claims.iter().filter(|&&it| world.told()[it] == Told::Safe).count() as u64;
-        anyhow::Ok(world.read_level(D, "impressions")? >= 8 + safe)
+        assert!(claims.iter().all(|&it| world.told()[it] == Told::Safe));
+        // Each shows on top of the 8 at its own edge. They may hide each other.
+        assert!(world.impressions()?.iter().all(|it| (9..=10).contains(it)));
+        world.heal_and_judge()
     };
-    assert!(story().unwrap(), "two safe adds show as one");
+    story().unwrap();
 }
 
 #[test]
-fn a_phone_is_told_that_an_add_under_a_lost_total_is_in_doubt() -> Result<()> {
+fn a_lost_total_hides_only_its_own_amount() -> Result<()> {
     for (amount, edge) in [(3, A), (7, C), (3, D)] {
         let mut world = with_a_lost_total_of_five()?;
         // The first reply is lost, and by the second the add may have passed the total.
@@ -398,7 +407,7 @@ fn a_phone_is_told_that_an_add_under_a_lost_total_is_in_doubt() -> Result<()> {
         world.sync(0, edge)?;
         world.relaunch(0)?;
         world.run_for(3000)?;
-        assert_eq!(world.visit(&[B])?, Stage::InDoubt);
+        assert_eq!(world.visit(&[B])?, Stage::Folded);
         // This one passes it, if the first has not. Later ones are not hidden.
         world.add_and_visit(2, &[edge])?;
         assert_eq!(world.add_and_visit(10, &[edge, edge])?, Stage::Folded);
@@ -409,7 +418,7 @@ fn a_phone_is_told_that_an_add_under_a_lost_total_is_in_doubt() -> Result<()> {
 }
 
 #[test]
-fn an_add_under_a_total_is_only_saved_while_a_silent_edge_may_have_its_batch() -> Result<()> {
+fn no_total_is_called_lost_while_a_silent_edge_may_have_its_batch() -> Result<()> {
     let mut world = settled(6)?;
     let routes = world.outlive_a_batch(&[C])?;
     let routes_of_f = world.isolate(F);
@@ -418,15 +427,17 @@ fn an_add_under_a_total_is_only_saved_while_a_silent_edge_may_have_its_batch() -
     for edge in [A, B] {
         _ = world.ask(edge, Request::StopWaiting)?;
     }
-    assert_eq!(world.add_and_wait(A, 1)?, Told::Saved);
-    assert_eq!(world.add_and_visit(3, &[A, B, D])?, Stage::Saved);
+    assert_eq!(world.add_and_wait(A, 1)?, Told::Safe);
+    assert!(world.add_and_visit(3, &[A, B, D])? >= Stage::Safe);
+    assert_eq!(world.status(A).ledgers[0].lost, 0);
     world.network.mend(&routes_of_f);
-    assert_eq!(world.visit(&[A; 4])?, Stage::InDoubt);
+    assert_eq!(world.visit(&[A; 6])?, Stage::Folded);
+    assert!(world.status(A).ledgers[0].lost > 0);
     world.heal_and_judge().map(drop)
 }
 
 #[test]
-fn a_total_that_has_only_overtaken_its_batch_puts_nothing_in_doubt() -> Result<()> {
+fn a_total_that_has_only_overtaken_its_batch_begins_no_roll_call_and_no_epoch() -> Result<()> {
     // The mates may fold the batch without the keeper, which then gets it only as a total.
     for unfolded_bytes in [0, 1 << 20] {
         let mut world = settled_with(6, Tuning { unfolded_bytes, ..Tuning::default() })?;
@@ -439,14 +450,16 @@ fn a_total_that_has_only_overtaken_its_batch_puts_nothing_in_doubt() -> Result<(
         world.network.mend(&routes);
         world.heal_and_judge()?;
         assert_eq!(world.phones[0].device.status().in_doubt, 0);
+        assert!(!world.paths.contains_key("roll_calls"));
+        assert!(!world.paths.contains_key("updates_perhaps_hidden"));
     }
     Ok(())
 }
 
 #[test]
-fn a_total_that_survives_only_in_a_parent_hides_no_add_that_is_called_safe() -> Result<()> {
+fn a_total_that_survives_only_in_a_parent_hides_no_more_than_was_lost() -> Result<()> {
     // The first two ledgers have a parent, and the third's keepers hold only that.
-    let mut world = settled_without_shares(9)?;
+    let mut world = settled_tall(9)?;
     let routes = world.outlive_a_batch(&[C, D, E, F])?;
     world.network.mend(&routes);
     world.run_for(15_000)?;
@@ -455,8 +468,8 @@ fn a_total_that_survives_only_in_a_parent_hides_no_add_that_is_called_safe() -> 
     for edge in [A, D] {
         assert_eq!(world.add_and_wait(edge, 1)?, Told::Safe);
     }
-    assert_eq!(world.add_and_visit(3, &[A])?, Stage::InDoubt);
-    assert_eq!(world.impressions()?, [7; 9]);
+    assert_eq!(world.add_and_visit(3, &[A; 3])?, Stage::Folded);
+    assert!(world.impressions()?.iter().all(|it| (6..=7).contains(it)));
     world.heal_and_judge().map(drop)
 }
 
@@ -537,34 +550,32 @@ fn with_a_carriers_sum_above_a_seal() -> Result<World> {
 
 /// Seed 97510763 of `--seals --slow-links`.
 #[test]
-fn a_sealed_ledger_that_restarts_during_the_search_calls_no_hidden_add_safe() {
+fn a_sealed_ledger_reports_a_lost_total_above_its_seal_through_restarts() {
     let stage_after = |restarted: &[EdgeId]| {
         let mut world = with_a_carriers_sum_above_a_seal()?;
         // If a restart began the search anew, it would wait for F.
         let away = world.isolate(F);
         [A, B, C].into_iter().for_each(|edge| world.kill(edge));
         world.run_for(8000)?;
-        assert_eq!(world.add_and_visit(3, &[C])?, Stage::InDoubt);
+        assert_eq!(world.add_and_visit(3, &[C])?, Stage::Folded);
         restarted.iter().for_each(|&edge| world.kill(edge));
         world.run_for(8000)?;
         world.network.mend(&away);
         world.run_for(20_000)?;
         let stage = world.visit(&[C; 4])?;
+        assert!(world.status(C).ledgers[0].lost > 0);
         anyhow::Ok((stage, world.impressions()?))
     };
-    assert_eq!(stage_after(&[]).unwrap().0, Stage::InDoubt, "the script has gone astray");
-    let (stage, counts) = stage_after(&[A, B, C]).unwrap();
-    assert!(
-        stage == Stage::InDoubt || counts == [1123; 6],
-        "a sealed ledger calls a hidden add safe after a restart"
-    );
+    for restarted in [&[][..], &[A, B, C]] {
+        assert_eq!(stage_after(restarted).unwrap(), (Stage::Folded, vec![1120; 6]));
+    }
 }
 
 #[test]
 fn doubts_list_what_a_stamp_on_a_lost_total_hides_after_the_seal() {
     let story = || {
         let mut world = with_a_carriers_sum_above_a_seal()?;
-        assert_eq!(world.add_and_visit(3, &[C; 4])?, Stage::InDoubt, "the script has gone astray");
+        assert_eq!(world.add_and_visit(3, &[C; 4])?, Stage::Folded, "the script has gone astray");
         assert_eq!(world.impressions()?, [1120; 6], "the script has gone astray");
         match world.ask(B, Request::Doubts(LedgerId(0), None))?? {
             Response::Doubts(doubts) => Ok(doubts.cells.iter().map(|it| it.amount).sum::<u64>()),
@@ -594,37 +605,58 @@ fn a_backup_from_a_pact_whose_two_disks_were_lost_merges_with_what_came_after() 
 }
 
 #[test]
-fn doubt_ends_at_the_last_update_that_a_lost_total_hides() -> Result<()> {
+fn a_phone_is_reset_for_an_add_that_a_lost_total_hides() -> Result<()> {
     let mut world = with_a_lost_total_of_five()?;
     for key in [0, 1] {
         world.write_on_phone(0, (relation("impressions"), key, TallyOp::Add(1)))?;
     }
     assert_eq!(world.visit(&[A, A])?, Stage::Folded);
-    assert_eq!(world.phones[0].device.status().in_doubt, 1);
-    Ok(())
+    assert_eq!(world.impressions()?, [5; 6]);
+    world.heal_and_judge().map(drop)
 }
 
 #[test]
-fn doubt_ends_at_the_update_that_passes_a_lost_total() -> Result<()> {
+fn a_phone_is_reset_for_a_batch_that_passes_a_lost_total() -> Result<()> {
     let mut world = with_a_lost_total_of_five()?;
     for amount in [3, 3, 1, 10] {
         world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(amount)))?;
     }
     assert_eq!(world.visit(&[A, A])?, Stage::Folded);
-    assert_eq!(world.phones[0].device.status().in_doubt, 2);
-    Ok(())
+    assert_eq!(world.impressions()?, [17; 6]);
+    world.heal_and_judge().map(drop)
 }
 
-/// A writer that went on in the other ledger would leave a gap there, which only a roll call fills.
 #[test]
-fn an_edge_that_turns_to_another_ledger_counts_its_adds_while_an_edge_is_silent() -> Result<()> {
+fn an_edge_shows_its_add_on_top_of_a_lost_total_while_another_is_silent() -> Result<()> {
     let mut world = with_a_lost_total_of_five()?;
     let elsewhere = world.tally_write((relation("impressions"), 1, TallyOp::Add(1)));
     world.write_safely_at(A, elsewhere)?;
     world.run_for(5000)?;
     let routes = world.isolate(F);
     assert_eq!(world.add_and_wait(A, 3)?, Told::Safe);
-    assert_eq!(world.impressions()?, [8, 8, 8, 8, 8, 5]);
+    assert_eq!(world.read_level(A, "impressions")?, 8);
     world.network.mend(&routes);
     world.heal_and_judge().map(drop)
+}
+
+/// By then no keeper is wary of its recovery any more.
+#[test]
+fn a_phone_is_reset_for_an_add_that_is_hidden_long_after_the_loss() -> Result<()> {
+    for (amount, restarts) in [(3, false), (7, false), (3, true), (7, true)] {
+        let mut world = with_a_lost_total_of_five()?;
+        world.visit(&[A; 15])?;
+        let epochs = world.times_anywhere("updates_perhaps_hidden");
+        world.visit(&[A; 5])?;
+        assert_eq!(
+            world.times_anywhere("updates_perhaps_hidden"),
+            epochs,
+            "nothing has been hidden"
+        );
+        world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(amount)))?;
+        world.sync(0, A)?;
+        world.run_for(100)?;
+        [A, B, C].into_iter().filter(|_| restarts).for_each(|edge| world.kill(edge));
+        world.assert_exact_but_for(Loss::Three, 5 + amount as u64)?;
+    }
+    Ok(())
 }

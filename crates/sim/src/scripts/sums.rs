@@ -6,25 +6,25 @@ use anyhow::ensure;
 use driftwood_protocol::{Storage, device::Stage};
 use rand::prelude::*;
 
-use super::{passing::with_a_total_ahead_of_its_report, *};
+use super::{early_totals::with_a_total_ahead_of_its_report, *};
 
 const D: EdgeId = EdgeId(3);
 const E: EdgeId = EdgeId(4);
 const F: EdgeId = EdgeId(5);
 
 #[test]
-fn adds_in_two_ledgers_do_not_explain_a_lost_total_for_each_other() -> Result<()> {
+fn adds_in_two_ledgers_pass_a_lost_total_together() -> Result<()> {
     let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
     holders.iter().for_each(|&edge| world.wipe(edge));
     let token = world.token_of_a_read(A)?;
     world.request(F, Request::Reach(token))?;
     world.run_for(12_000)?;
-    assert_eq!(world.add_and_visit(7, &[A])?, Stage::Saved);
+    assert!(world.add_and_visit(7, &[A])? >= Stage::Safe);
     // The count has passed the total, so this add shows in full.
     assert_eq!(world.add_and_wait(F, 7)?, Told::Safe);
-    assert_eq!((world.visit(&[A, A])?, world.read_level(A, "impressions")?), (Stage::Saved, 14));
+    assert_eq!((world.visit(&[A, A])?, world.read_level(A, "impressions")?), (Stage::Folded, 14));
     world.network.mend(&away);
-    assert_eq!((world.visit(&[A; 6])?, world.impressions()?), (Stage::InDoubt, vec![14; 9]));
+    assert_eq!((world.visit(&[A; 6])?, world.impressions()?), (Stage::Folded, vec![14; 9]));
     world.heal_and_judge().map(drop)
 }
 
@@ -41,7 +41,7 @@ struct Story {
 impl Story {
     /// The total is one level above the ledgers among 9 edges, two among 15, and three among 27.
     fn begin(edges: u16) -> Result<Self> {
-        let mut world = settled_without_shares(edges)?;
+        let mut world = settled_tall(edges)?;
         let [first, second, other] = [6, 5, 4].map(|back| EdgeId(edges - back));
         let deaf = Vec::from_iter((0..first.0).map(EdgeId).chain([other]));
         let routes = world.cut_off(&deaf);
@@ -63,41 +63,38 @@ impl Story {
         self.world.run_for(8000)
     }
 
-    /// Brings the holders back, less so many disks. Phone 0's add must have waited for that.
+    /// Brings the holders back, less so many disks. Phone 0's add must not have waited for that.
     fn end(mut self, lost_disks: usize, added: u64) -> Result<()> {
         let world = &mut self.world;
-        assert_eq!(world.visit(&[A, B, C])?, Stage::Saved, "beside {:?}", self.other);
+        assert!(world.visit(&[A, B, C])? >= Stage::Safe, "beside {:?}", self.other);
         self.holders[..lost_disks].iter().for_each(|&edge| world.wipe(edge));
         world.network.mend(&self.away);
         match lost_disks {
-            3 => self.judge(Stage::InDoubt, added..=added),
-            _ => self.judge(Stage::Folded, added + 5..=added + 5),
+            // An edge shows an add over HTTP on top of the lost total.
+            3 => self.judge(added..=added + 5),
+            _ => self.judge(added + 5..=added + 5),
         }
     }
 
-    fn judge(mut self, stage: Stage, count: RangeInclusive<u64>) -> Result<()> {
+    fn judge(mut self, count: RangeInclusive<u64>) -> Result<()> {
         let world = &mut self.world;
         let (found, counts) = (world.visit(&[A; 10])?, world.impressions()?);
         ensure!(
-            found == stage && counts.iter().all(|it| count.contains(it)),
+            found == Stage::Folded && counts.iter().all(|it| count.contains(it)),
             "{found:?}, {counts:?} for {count:?}"
         );
-        // Once the count has passed any lost total, nothing is left that would hold up a later add.
-        if count.start() < count.end() {
-            world.add_and_visit(5, &[A; 5])?;
-        }
         ensure!(world.add_and_visit(1, &[A, A])? == Stage::Folded);
         world.heal_and_judge().map(drop)
     }
 }
 
 #[test]
-fn another_ledgers_add_explains_no_total_at_any_height() -> Result<()> {
+fn two_ledgers_count_on_under_a_total_at_any_height() -> Result<()> {
     for edges in [9, 15, 27] {
         for (lost_disks, restarts) in [(0, false), (2, false), (2, true), (3, false), (3, true)] {
             let mut story = Story::begin(edges)?;
             // The other keeper hears of the total only with this add, which has passed it.
-            assert_eq!(story.world.add_and_visit(7, &[A; 5])?, Stage::Saved);
+            assert!(story.world.add_and_visit(7, &[A; 5])? >= Stage::Safe);
             if restarts {
                 story.restart_all()?;
             }
@@ -112,7 +109,7 @@ fn another_ledgers_add_explains_no_total_at_any_height() -> Result<()> {
 }
 
 #[test]
-fn adds_that_two_ledgers_take_at_once_are_both_held_back() -> Result<()> {
+fn adds_that_two_ledgers_take_at_once_are_both_safe() -> Result<()> {
     for (edges, lost_disks) in [(9, 2), (9, 3), (15, 2), (15, 3)] {
         let mut story = Story::begin(edges)?;
         let (world, other) = (&mut story.world, story.other);
@@ -120,14 +117,14 @@ fn adds_that_two_ledgers_take_at_once_are_both_held_back() -> Result<()> {
         world.request(other, Request::Reach(token))?;
         world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(7)))?;
         world.sync(0, A)?;
-        assert_ne!(world.add_and_wait(other, 7)?, Told::Safe);
+        assert_eq!(world.add_and_wait(other, 7)?, Told::Safe);
         story.end(lost_disks, 14)?;
     }
     Ok(())
 }
 
 #[test]
-fn evidence_comes_with_a_total_that_overtakes_the_reports() -> Result<()> {
+fn a_ledger_counts_on_though_it_hears_a_total_that_was_passed_elsewhere() -> Result<()> {
     for is_by_token in [false, true] {
         let mut story = Story::begin(9)?;
         let world = &mut story.world;
@@ -156,7 +153,7 @@ fn evidence_comes_with_a_total_that_overtakes_the_reports() -> Result<()> {
 #[test]
 fn a_third_copy_in_another_ledger_explains_a_total_after_its_add_was_sent_again() -> Result<()> {
     for pause_ms in (0..2400).step_by(300) {
-        let mut world = settled_without_shares(9)?;
+        let mut world = settled_tall(9)?;
         let stamp = world.prepare_add(D, 5)?;
         let routes = world.cut_off(&[A, B, C, F]);
         world.run_for(15_000)?;
@@ -167,11 +164,14 @@ fn a_third_copy_in_another_ledger_explains_a_total_after_its_add_was_sent_again(
         world.network.mend(&routes);
         let away = world.cut_off(&stand_ins);
         world.run_for(20_000)?;
-        assert_eq!(world.add_and_visit(3, &[A])?, Stage::Saved);
+        assert!(world.add_and_visit(3, &[A])? >= Stage::Safe);
         world.commit(F, &stamp)?;
-        assert_eq!((world.visit(&[A, A])?, world.read_level(A, "impressions")?), (Stage::Saved, 8));
+        assert_eq!(
+            (world.visit(&[A, A])?, world.read_level(A, "impressions")?),
+            (Stage::Folded, 8)
+        );
         world.run_for(pause_ms)?;
-        // While this edge is away no roll call can end, so only reports bring A the evidence.
+        // While this edge is away no roll call can end.
         let absent = (6..9).map(EdgeId).find(|it| pause_ms % 600 == 0 && !stand_ins.contains(it));
         let cut = absent.map(|it| world.isolate(it)).unwrap_or_default();
         world.network.mend(&away);
@@ -183,10 +183,10 @@ fn a_third_copy_in_another_ledger_explains_a_total_after_its_add_was_sent_again(
 }
 
 #[test]
-fn a_steady_flow_of_read_tokens_holds_no_add_back_for_long() -> Result<()> {
-    let mut world = settled_without_shares(15)?;
+fn a_steady_flow_of_read_tokens_holds_no_add_back_and_begins_no_roll_call() -> Result<()> {
+    let mut world = settled_tall(15)?;
     let (writer, relay, issuer) = (EdgeId(6), EdgeId(9), EdgeId(12));
-    let (mut written_at, mut longest_wait_ms) = (world.now, 0);
+    let (mut written_at, mut longest_wait_ms, mut overtaken) = (world.now, 0, 0);
     for _ in 0..150 {
         let write = world.tally_write((relation("impressions"), 0, TallyOp::Add(5)));
         world.write_at(writer, write, false);
@@ -198,6 +198,9 @@ fn a_steady_flow_of_read_tokens_holds_no_add_back_for_long() -> Result<()> {
             let write = world.tally_write((relation("impressions"), 0, TallyOp::Add(1)));
             world.write_at(to, write, false);
         }
+        overtaken += u32::from(
+            world.read_level(A, "impressions")? > world.read_level(B, "impressions")? + 1,
+        );
         longest_wait_ms = longest_wait_ms.max(world.now - written_at);
         let status = world.phones[0].device.status();
         if status.safe == status.saved {
@@ -207,15 +210,17 @@ fn a_steady_flow_of_read_tokens_holds_no_add_back_for_long() -> Result<()> {
         world.sync(0, A)?;
         world.run_for(100)?;
     }
-    // A round for each of the two levels and one to merge, and a round of slack.
     assert!(longest_wait_ms <= 3200, "{longest_wait_ms} ms");
-    let held_back = world.status(A).events.get("batches_held_back").copied();
-    assert!(held_back >= Some(20), "the script has gone astray");
+    assert!(overtaken >= 20, "the script has gone astray");
+    assert_eq!(
+        [world.times_anywhere("roll_calls"), world.times_anywhere("updates_perhaps_hidden")],
+        [0, 0]
+    );
     world.heal_and_judge().map(drop)
 }
 
 #[test]
-fn an_add_is_late_for_a_higher_total_that_was_heard_while_a_lower_one_was_open() -> Result<()> {
+fn only_the_lost_one_of_two_early_totals_hides_an_add() -> Result<()> {
     let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
     // F gets the first add. A hears of the second only as a total of 10, and its disks are lost.
     world.network.mend(&away);
@@ -232,15 +237,15 @@ fn an_add_is_late_for_a_higher_total_that_was_heard_while_a_lower_one_was_open()
     world.request(A, Request::Reach(token))?;
     world.network.cut(&link);
     assert_eq!(world.read_level(A, "impressions")?, 10, "the script has gone astray");
-    assert_eq!(world.add_and_visit(12, &[A])?, Stage::Saved);
+    assert!(world.add_and_visit(12, &[A])? >= Stage::Safe);
     lost.iter().for_each(|&edge| world.wipe(edge));
     world.network.mend(&[apart, deaf].concat());
-    assert_eq!((world.visit(&[A; 8])?, world.impressions()?), (Stage::InDoubt, vec![17; 9]));
-    Ok(())
+    assert_eq!((world.visit(&[A; 8])?, world.impressions()?), (Stage::Folded, vec![17; 9]));
+    world.heal_and_judge().map(drop)
 }
 
 #[test]
-fn a_contest_outlives_a_change_of_the_tree() -> Result<()> {
+fn the_tree_may_change_under_a_total_that_is_early_or_lost() -> Result<()> {
     for lost_disks in [2, 3] {
         let mut story = Story::begin(9)?;
         let world = &mut story.world;
@@ -263,14 +268,12 @@ fn a_contest_outlives_a_change_of_the_tree() -> Result<()> {
     Ok(())
 }
 
-/// A and its mates are cut off as F's search ends. F then forgets which of its adds were late.
+/// A and its mates are cut off as F's search ends.
 #[test]
-fn a_total_that_another_ledger_has_found_lost_stays_unexplained() -> Result<()> {
-    let mut reached = 0;
+fn a_phone_ends_equal_though_only_another_ledger_has_found_the_total_lost() -> Result<()> {
     for pause_ms in (0..6000).step_by(300) {
         let mut story = Story::begin(9)?;
         let world = &mut story.world;
-        // F would stamp a later add for a ledger that is not under the lost total.
         let stamp = world.prepare_add(F, 7)?;
         world.add_and_visit(3, &[A; 5])?;
         story.holders.iter().for_each(|&edge| world.wipe(edge));
@@ -286,14 +289,14 @@ fn a_total_that_another_ledger_has_found_lost_stays_unexplained() -> Result<()> 
         world.commit(F, &stamp)?;
         [D, E, F].into_iter().for_each(|edge| world.kill(edge));
         world.run_for(8000)?;
-        reached += u32::from(world.visit(&[A])? == Stage::Saved);
+        world.visit(&[A])?;
         world.network.mend(&apart);
-        assert_eq!((world.visit(&[A; 8])?, world.impressions()?), (Stage::InDoubt, vec![10; 9]));
+        assert_eq!((world.visit(&[A; 8])?, world.impressions()?), (Stage::Folded, vec![10; 9]));
         assert_eq!(world.add_and_visit(1, &[A, A])?, Stage::Folded);
         // No keeper searches for it again.
         assert!(!world.status(F).events.contains_key("totals_found_without_batches"));
+        world.heal_and_judge()?;
     }
-    assert!(reached > 0, "the script has gone astray");
     Ok(())
 }
 
@@ -332,7 +335,7 @@ impl Story {
 
 /// Ordinary histories seldom have a total that is ahead of its reports for long.
 #[test]
-fn random_faults_do_not_change_how_a_contest_ends() {
+fn random_faults_do_not_change_what_a_total_hides() {
     let play = |seed: u64| {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut story = Story::begin([9, 15, 27][seed as usize % 3])?;
@@ -343,15 +346,15 @@ fn random_faults_do_not_change_how_a_contest_ends() {
         for _ in 0..30 {
             added += story.do_something(true, rng)?;
         }
-        ensure!(story.world.visit(&[A, B, C])? == Stage::Saved);
+        ensure!(story.world.visit(&[A, B, C])? >= Stage::Safe);
         story.holders[..lost_disks].iter().for_each(|&edge| story.world.wipe(edge));
         story.world.network.mend(&story.away);
         (0..30).try_for_each(|_| story.do_something(false, rng).map(drop))?;
         story.world.mix.weather = Weather::CALM;
         match lost_disks {
             // An edge shows an add over HTTP on top of the lost total.
-            3 => story.judge(Stage::InDoubt, added..=added + 5),
-            _ => story.judge(Stage::Folded, added + 5..=added + 5),
+            3 => story.judge(added..=added + 5),
+            _ => story.judge(added + 5..=added + 5),
         }
     };
     let seeds = (0..12).into_par_iter();
@@ -361,10 +364,9 @@ fn random_faults_do_not_change_how_a_contest_ends() {
 
 /// A cannot reach the other ledger, but the issuer of its read tokens can.
 #[test]
-#[should_panic(expected = "each token adds a contest")]
-fn known_issue_contests_pile_up_at_a_keeper_that_hears_a_ledger_only_through_tokens() {
+fn nothing_piles_up_at_a_keeper_that_hears_a_ledger_only_through_tokens() {
     let story = || {
-        let mut world = settled_without_shares(9)?;
+        let mut world = settled_tall(9)?;
         let routes = [A, B, C].map(|it| [D, E, F].map(|other| [(it, other), (other, it)]));
         world.network.cut(routes.as_flattened().as_flattened());
         let mut records = Vec::new();
@@ -382,5 +384,5 @@ fn known_issue_contests_pile_up_at_a_keeper_that_hears_a_ledger_only_through_tok
         anyhow::Ok(records)
     };
     let records = story().unwrap();
-    assert!(records[39] < records[9] + 30, "each token adds a contest: {records:?}");
+    assert!(records[39] < records[9] + 30, "each token adds a record: {records:?}");
 }

@@ -1,0 +1,43 @@
+# Two promises about counts were withdrawn, with their mechanisms
+
+**The problem.** After a split, 200 edges on five cores stalled, and 1,000 finished 1,167 of 4,108 syncs. At the healing, a keeper heard a total before its writes, and began a roll call of every edge.
+Each answer took 82 ms to find its *shares*, links lapsed, and the questions were repeated. Both mechanisms served promises of our own:
+
+1. A side of a split counts on from all that it has shown. For that, each total travelled with its parts (shares), and an edge measured whether a stamp's bound might hide adds (margins).
+2. No update is called safe under a total that has outlived its writes. For that, keepers held updates back, marked each copy of a batch as late or not, summed evidence up the tree (contests), and searched.
+
+Three rounds of fixes had only moved their bugs. The second also put writes in doubt after *two* lost disks, which the guarantee forbids.
+
+**Why neither can be kept.** An edge that hears 5 from two keepers cannot tell one add from two, unless totals name their writes: 1.6 GB on each edge, for 40M phones.
+An independent check found that sound within one ledger. Across ledgers it is a choice of cost.
+
+| Option | Result |
+|---|---|
+| A smaller quota of shares, and a search that waits 12 rounds | 200 edges passed twice. It widens a known issue, and a test of "safe" fails. |
+| A column for each ledger, in place of sums | Six times the gossip and memory at 300 edges. It cures at most 5 of 16 cases, and the roll calls stay. |
+| Not current, and not safe, while any edge is silent | One dead edge withholds both everywhere. |
+| **Withdraw both, and keep one slow check** | Chosen. [The promises](../docs/promises.md#the-guarantee-for-counts) have the new bounds. |
+
+The check also mended the wording. It defined a *side* and *published*, added what a ledger beyond the side had counted long before, and saw that `status` cannot know how much was lost once adds have passed the total.
+
+## The check that is left
+
+`ledger/loss/shortfalls.rs` must find a lost total for `status`, and have devices that added to it check their numbers. It must do nothing for an early one.
+
+| To tell them apart | Why not, or why |
+|---|---|
+| A roll call whenever a keeper is short | That was the stall. |
+| A timer alone | A slow healing would begin epochs, whose checks begin roll calls. |
+| A roll call after each lost disk | One wipe would cost every edge. |
+| **Short for seven rounds, with no edge silent, and the edge current; then a roll call** | A current edge has all that any keeper counted 5 s ago. So an early total is gone by then, however slow the healing. |
+
+New adds can pass a lost total before any review sees it, and a phone is then above the edges with no trace at any keeper. But some keeper of a lost write has lost its disk.
+So a keeper that has recovered begins one epoch at its first review with no edge silent, and only if a disk has been lost since its last. Before, it began one after every recovery, even from a pact, and whenever any shortfall shrank. One of those had started a roll call at a healing.
+
+**What that misses.** A lost total that survives only in a stamp, reaches the tree long after the loss, and is passed within one review. A phone that adds to it just then stays above the edges until the count passes its number, or the next epoch.
+
+An edge no longer turns to another ledger under a lost total. Its overlay shows an add over HTTP on top of that total anyway.
+
+## Upgrading
+
+The wire keeps the old fields, which are sent empty. A keeper of `c662031f` holds updates back until its mates have vouched for a total, so an upgraded mate vouches for any. The migration keeps the totals that were found lost, and drops the rest: held-back updates were always in the books.
