@@ -34,6 +34,15 @@ pub struct Why {
     pub trails_left_out: usize,
     /// Whether the search gave up before it had found them all. Give more of the key.
     pub cut_short: bool,
+    /// Whether the edge was current, as for a page of rows.
+    #[serde(default)]
+    pub current: bool,
+    /// Present if a neighbour of the edge is silent, so that writes from across a partition may be missing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub misses_edges: bool,
+    /// A sentence, if the view reads a local table, so that a device's own answer may differ.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub caveat: Option<String>,
 }
 
 /// One way from the variables to a row.

@@ -51,6 +51,9 @@ pub struct Page {
     /// Whether the edge can tell that it shows every write that is five seconds old, but for those across a partition.
     #[serde(default)]
     pub current: bool,
+    /// Present if a neighbour of the edge is silent, so that writes from across a partition may be missing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub misses_edges: bool,
 }
 
 /// Waits until a key meets a condition that, once true, stays true. The answer is a page with

@@ -80,8 +80,12 @@ pub(super) fn summary(survey: &ClusterStatus) -> String {
         }
         (Some(_), count) => {
             let ledgers = || survey.ledgers.values();
+            let rows = match survey.digests.is_empty() {
+                true => String::new(),
+                false => format!(", {agreeing} with the rows of the majority"),
+            };
             format!(
-                "Of {}: {} answering, {agreeing} with the rows of the majority.\n\
+                "Of {}: {} answering{rows}.\n\
                  Of {}: {} short of copies, {} not folding.",
                 counted(count, "edge"),
                 answering().count(),

@@ -1,7 +1,7 @@
 // A variable or a view, a page at a time. The edge searches, so its size does not matter here.
 
 import { Refusal, toJson } from "./api.js";
-import { card, h, onText, redraw, sentence, table } from "./dom.js";
+import { card, h, lack, onText, redraw, sentence, table } from "./dom.js";
 import { counted, duration } from "./format.js";
 import { Poll } from "./poll.js";
 import { WhyCard } from "./why.js";
@@ -90,11 +90,12 @@ export class DataPage {
     const slice = sliced_by.length > 0 && h("p.note", { id: "slice" }, sentence(slicing));
     const footer = h(
       "footer",
-      h("span.note", { id: "summary" }, page && `${counted(page.total, "row")} ${scope}`, age, page?.stale && ". This edge is catching up."),
+      h("span.note", { id: "summary" }, page && `${counted(page.total, "row")} ${scope}`, age),
       h("", turn("Previous", this.#starts.length > 1 && this.#starts.slice(0, -1)), turn("Next", page?.next ? [...this.#starts, page.next] : false)),
     );
-    const rows = h("", { id: "rows" }, this.#table(answer ? (page?.rows ?? []) : this.#found), remark());
-    const list = card([name, h("span.kind", kind.replace("_", " "))], search, slice, rows, footer);
+    const warning = page && lack(page);
+    const rows = h(warning ? ".old" : "", { id: "rows" }, this.#table(answer ? (page?.rows ?? []) : this.#found), remark());
+    const list = card([name, h("span.kind", kind.replace("_", " "))], search, slice, warning, rows, footer);
     return this.#why ? h(".pair", list, this.#why.view()) : list;
   }
 
@@ -125,17 +126,17 @@ export class DataPage {
     const question = { relation: this.#relation.name, search: this.#search, stale: true };
     /** @type {Row[]} */
     const rows = [];
-    let [after, stale] = [this.#starts.at(-1), false];
+    let [after, stale, current] = [this.#starts.at(-1), false, true];
     try {
       for (;;) {
         const page = await this.#edge.call("read", signal, { ...question, after, limit: PAGE_ROWS - rows.length });
         rows.push(...page.rows);
-        [after, stale, this.#found] = [page.next, stale || page.stale, rows];
+        [after, stale, current, this.#found] = [page.next, stale || page.stale, current && Boolean(page.current), rows];
         progress();
         if (after && rows.length < PAGE_ROWS) continue;
         const last = this.poll.answer;
         this.#earlier = last && "rows" in last ? new Map(this.#keyed(last.rows).map(({ key, row }) => [key, row])) : null;
-        return { ...page, rows, stale };
+        return { ...page, rows, stale, current };
       }
     } catch (error) {
       // A mistake in the search belongs beside it.

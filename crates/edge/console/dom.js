@@ -49,6 +49,15 @@ export const badge = (tone, text) => h(`span.badge.${tone}`, text);
 export const banner = (tone, title, ...body) => h(`.banner.${tone}`, h("strong", title), ...body);
 
 /**
+ * A warning, if an answer may lack writes that other edges show.
+ * @param {{ current?: boolean, stale?: boolean, misses_edges?: boolean }} answer
+ */
+export function lack({ current, stale, misses_edges }) {
+  const cause = stale ? "is catching up" : misses_edges ? "does not hear from some others" : !current && "is behind";
+  return cause && h("p.note.mistake.lack", `This edge ${cause}, so recent writes may be missing here.`);
+}
+
+/**
  * An edge's message as a sentence, with what it has in backticks as code.
  * @param {string} text
  */

@@ -1,7 +1,7 @@
 // Why a view has a row, or lacks it. The answer follows the data for as long as it is open.
 
 import { Refusal, Unreachable, typed } from "./api.js";
-import { banner, card, h, onText, redraw, sentence } from "./dom.js";
+import { banner, card, h, lack, onText, redraw, sentence } from "./dom.js";
 import { counted } from "./format.js";
 import { Poll } from "./poll.js";
 
@@ -74,12 +74,16 @@ export class WhyCard {
   #answer() {
     const { answer: why, error, isOld } = this.#poll;
     if (!this.#key) return h("p.note", "Give a key, also of a row that is not showing.");
+    if (this.#key.length === 0 && this.#columns.length > 0) return h("p.note.mistake", "Give a key.");
     if (error instanceof Refusal) return h("p.note.mistake", sentence(error.message));
     if (error && !(error instanceof Unreachable)) throw error;
     if (!why) return h("p.note", "Asking…");
+    const subject = this.#key.map((value, place) => `${this.#columns[place]?.name} = ${value ?? "NULL"}`).join(", ");
     return h(
-      isOld ? ".old" : "",
-      banner(why.showing ? "good" : "warn", `${why.showing ? "In" : "Not in"} ${this.#name}`),
+      isOld || lack(why) ? ".old" : "",
+      banner(why.showing && !why.caveat ? "good" : "warn", `${why.showing ? "In" : "Not in"} ${this.#name}`, subject),
+      lack(why),
+      why.caveat && h("p.note", why.caveat),
       why.trails.map(trail),
       why.trails_left_out > 0 && h("p.note", `And ${counted(why.trails_left_out, "more way")}.`),
       why.cut_short && h("p.note", "Too many rows bear on this to look at them all. Give more of the key."),

@@ -42,6 +42,7 @@ fn reasons(why: &Why) -> String {
     if why.trails_left_out > 0 {
         text += &format!("\n\nLeft out: {} more.", counted(why.trails_left_out, "way"));
     }
+    text.extend(why.caveat.iter().map(|it| format!("\n\n{it}")));
     if why.cut_short {
         text += "\n\nToo many rows bear on this to look at them all.";
     }

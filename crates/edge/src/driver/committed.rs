@@ -54,6 +54,10 @@ impl Committed<'_> {
         !self.is_stale() && self.edge.is_current(self.now)
     }
 
+    pub fn misses_edges(&self) -> bool {
+        self.edge.misses_a_neighbour(self.now)
+    }
+
     /// [`Self::is_stale`], but an error if it is and the reader did not allow that.
     pub fn check_stale(&self, allowed: bool) -> Result<bool, Failure> {
         let is_stale = self.is_stale();

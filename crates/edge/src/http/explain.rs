@@ -50,9 +50,20 @@ pub(super) async fn why(
             trails: why.trails.into_iter().map(|it| Trail::new(it, Some(&app[view]))).collect(),
             trails_left_out: why.trails_left_out,
             cut_short: why.cut_short,
+            current: committed.is_current(),
+            misses_edges: committed.misses_edges(),
+            caveat: caveat(&app, view),
         })
     });
     why.await.map(Json)
+}
+
+fn caveat(app: &App, view: RelationId) -> Option<String> {
+    let inputs = app.variables_of(view).into_iter().map(|input| &app[input]);
+    let local = Vec::from_iter(inputs.filter(|it| it.is_local()).map(|it| &*it.name)).join(", ");
+    (!local.is_empty()).then(|| {
+        format!("Each device has its own {local}, which no edge sees and which may change this.")
+    })
 }
 
 /// A variable under `view` that `role` may not read. A local tally is empty at an edge, so it hides nothing.

@@ -55,6 +55,7 @@ pub(super) struct Picked {
     token: ReadToken,
     is_stale: bool,
     is_current: bool,
+    misses_edges: bool,
 }
 
 /// Read a key or a page
@@ -246,6 +247,7 @@ impl Pinned {
             token: self.keyring.keys().cipher.read_token(&picked.token),
             stale: picked.is_stale,
             current: picked.is_current,
+            misses_edges: picked.misses_edges,
         };
         Ok(Json(page).into_response())
     }
@@ -311,6 +313,7 @@ impl Selection {
             token,
             is_stale: committed.is_stale(),
             is_current: committed.is_current(),
+            misses_edges: committed.misses_edges(),
         }
     }
 }

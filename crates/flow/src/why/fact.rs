@@ -130,6 +130,9 @@ impl Fact<'_> {
             Self::Lacks(id, wanted) => {
                 format!("{} has no row with {}", app[*id].name, list(columns(*id), pairs(wanted)))
             }
+            Self::Reads(id, _, value) if app[*id].is_local() => {
+                format!("{} reads {value} on a device that has not written it", app[*id].name)
+            }
             Self::Reads(id, key, value) if key.is_empty() => {
                 format!("{} reads {value}", app[*id].name)
             }

@@ -104,6 +104,11 @@ impl LedgerStatus {
 }
 
 impl Edge {
+    /// Whether an edge from which it needs to hear is silent.
+    pub fn misses_a_neighbour(&self, now: Millis) -> bool {
+        self.neighbours.needed().iter().any(|&edge| !self.links.is_alive(edge, now))
+    }
+
     /// The other ledgers for which it holds batches.
     pub fn carried_ledgers(&self) -> impl Iterator<Item = LedgerId> {
         self.state.ledgers.carried().into_iter()

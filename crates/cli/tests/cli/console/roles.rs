@@ -88,6 +88,7 @@ fn a_role_that_may_compare_nothing_is_told_neither_of_trouble_nor_of_agreement()
     let browser = Browser::open(&link_for(&desk, "administrator"));
     browser.sees("#verdict", "nothing to compare");
     browser.sees("#verdict strong", "Worth a look");
+    assert!(!browser.text("#verdict").contains("rows of the majority"));
     browser.sees("#edges tbody tr", "not compared");
 }
 

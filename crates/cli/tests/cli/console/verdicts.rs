@@ -110,6 +110,41 @@ fn an_edge_that_reaches_no_other_says_that_it_may_be_cut_off() {
 }
 
 #[test]
+fn the_rows_of_an_edge_that_reaches_no_other_are_not_shown_as_live() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(3);
+    let browser = watching_edge_0(&desk);
+    browser.click("nav a[href=\"#data/ads\"]");
+    browser.sees("#summary", "0 rows");
+    [1, 2].into_iter().for_each(|seat| cluster.kill(seat));
+    browser.sees(".lack", "does not hear from some others");
+    browser.types("#ask input", "1\n");
+    browser.sees("#why .lack", "recent writes may be missing");
+    assert_eq!(browser.count("#rows.old, #why .old"), 2);
+}
+
+#[test]
+fn why_needs_a_key_names_it_and_does_not_vouch_for_a_local_counter() {
+    let desk = Desk::new(
+        "CREATE TABLE offers (id BIGINT PRIMARY KEY);
+         CREATE LOCAL TABLE seen (id BIGINT PRIMARY KEY, count COUNTER);
+         CREATE VIEW fresh AS SELECT o.id FROM offers o LEFT JOIN seen s ON s.id = o.id WHERE s.count < 3;
+         GRANT ALL ON offers, fresh TO operator;",
+    );
+    let _cluster = desk.up(1);
+    desk.run("write insert offers id=1");
+    assert_says(&desk.run("why fresh 1"), "Each device has its own seen");
+    let browser = watching_edge_0(&desk);
+    browser.click("nav a[href=\"#data/fresh\"]");
+    browser.click("#ask button");
+    browser.sees("#why .mistake", "Give a key");
+    browser.types("#ask input", "1\n");
+    browser.sees("#why .banner.warn", "id = 1");
+    browser.sees("#why", "Each device has its own seen");
+    browser.sees("#why", "seen reads 0 on a device that has not written it");
+}
+
+#[test]
 fn a_day_that_closes_puts_no_edge_behind() {
     let desk = Desk::new(PINECREST);
     let _cluster = desk.up(1);
