@@ -81,7 +81,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [network-threads](network-threads.md): bursts that follow the link, tokens checked once, more threads, the allocator, and shared streams
 - [what-a-connection-costs](what-a-connection-costs.md): the network's thread beside the floor, cold caches, and fewer wake-ups
 - [many-machines](many-machines.md): checking a load that a thousand machines play
-- [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [a-backlog-that-outran-its-keeper](a-backlog-that-outran-its-keeper.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
+- [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [admission-and-large-jobs](admission-and-large-jobs.md), [a-backlog-that-outran-its-keeper](a-backlog-that-outran-its-keeper.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
 - [mutants](mutants.md), [reviewing-tests](reviewing-tests.md): whether the checks can fail
 - [exact-counts-test-review](exact-counts-test-review.md): whether the tests that the counting redesign changed are as strict as before
 - [exact-counts-check](exact-counts-check.md): the promises about counts, checked on real processes by someone who wrote none of it

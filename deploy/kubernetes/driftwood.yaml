@@ -102,14 +102,15 @@ spec:
           resources:
             requests: { cpu: "1", memory: 512Mi }
             limits: { memory: 1Gi }
+          # By plain HTTP, which an overloaded edge never turns away.
           readinessProbe:
-            httpGet: { scheme: HTTPS, port: clients, path: /ready }
+            httpGet: { port: clients, path: /ready }
             periodSeconds: 5
             timeoutSeconds: 3
             failureThreshold: 6
-          # Patient, because an overloaded edge turns connections away, and a restart would not help it.
+          # Patient, because a restart would not help an edge that is starved of CPU.
           livenessProbe:
-            httpGet: { scheme: HTTPS, port: clients, path: /health }
+            httpGet: { port: clients, path: /health }
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 30

@@ -76,6 +76,20 @@ tests:
           - { value: 1, labels: '{alertname="DriftwoodWebhookStalled", instance="b"}' }
           - { value: 1, labels: '{alertname="DriftwoodMemoryHigh", instance="b"}' }
 
+  - name: offers move only digests, so an edge whose digest stands still is behind
+    interval: 15s
+    input_series:
+      - { series: 'driftwood_updates_seen{instance="a"}', values: 0x40 }
+      - { series: 'driftwood_edits_seen{instance="a"}', values: 0x40 }
+      - { series: 'driftwood_digest{instance="a", relation="best"}', values: 1+1x40 }
+      - { series: 'driftwood_digest{instance="b", relation="best"}', values: 2+1x40 }
+      - { series: 'driftwood_digest{instance="c", relation="best"}', values: 1x40 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { value: 1, labels: '{alertname="DriftwoodEdgeBehind", instance="c"}' }
+
   - name: edges that differ once writes have stopped disagree
     interval: 1m
     input_series:

@@ -33,6 +33,8 @@ groups:
         expr: >-
           driftwood_updates_seen < scalar(max(driftwood_updates_seen offset 1m))
           or driftwood_edits_seen < scalar(max(driftwood_edits_seen offset 1m))
+          or max without (relation) (changes(driftwood_digest[4m]) == 0
+            and on (relation) changes(driftwood_digest[1m] offset 1m) > 0)
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -43,6 +45,7 @@ groups:
         expr: >-
           max by (relation) (driftwood_digest) != min by (relation) (driftwood_digest)
           unless on () max(changes(driftwood_updates_seen[2m]) + changes(driftwood_edits_seen[2m])) > 0
+          unless on (relation) changes(driftwood_digest[2m]) > 0
         for: 3m
         labels: { severity: critical }
         annotations:

@@ -25,6 +25,7 @@ pub const PROGRAMS: &[(&str, &str)] = &[
     ("/usr/sbin/nft", "nftables"),
     ("strace", "strace"),
     ("/usr/sbin/nginx", "nginx"),
+    ("promtool", "prometheus"),
     ("mcs", "mono-mcs"),
     ("mono", "mono-runtime"),
     ("pg_ctlcluster", "postgresql"),

@@ -37,6 +37,10 @@ impl Failure {
         Refusal::Busy.into()
     }
 
+    pub fn status(&self) -> StatusCode {
+        status(self.detail.code)
+    }
+
     pub fn is_of_disk(&self) -> bool {
         matches!(self.detail.code, ErrorCode::DiskFull | ErrorCode::Unavailable)
     }

@@ -3,14 +3,19 @@
 //! No fixed rate or length of queue would do, since an edge may have many cores or a sliver of one.
 //! So, as in TCP, the rate falls below what was just served while syncs wait too long, and rises
 //! again while they do not. Waits for the disk or for other edges never set a limit by themselves,
-//! or a slow disk or a partition would turn devices away.
+//! or a slow disk or a partition would turn devices away. Nor does the wait behind one large job, such
+//! as a bulk write, which says nothing of how many syncs the edge can serve.
 //!
-//! Invariant: there is no limit until syncs have waited too long, and none soon after the last that did.
+//! Invariant: there is no limit until syncs have waited too long, and an edge with time
+//! to spare raises it at once to what that time can serve.
 
 use std::{
+    ops::Range,
     sync::{Mutex, MutexGuard},
     time::{Duration, Instant},
 };
+
+use rustix::time::{ClockId, clock_gettime};
 
 /// A sync takes about four turns on two edges, and its batch is sent elsewhere too after 450 ms.
 const DELAY_TARGET: Duration = Duration::from_millis(100);
@@ -30,6 +35,44 @@ const RATE_MIN_PER_S: f64 = 1.0;
 /// Fewer syncs that wait together, far under the limit, were late for other work, and show nothing of the capacity.
 const CROWD_MIN: u32 = 3;
 const UNLIMITED_PER_S: f64 = 100_000.0;
+/// While every sync is prompt, the rate is at least that which would keep the core's thread awake
+/// for this share of its time. It is small since handshakes, on other threads, may share the processor.
+const SAFE_AWAKE_SHARE: f64 = 0.125;
+/// Syncs and messages are taken for 20 ms each, so a turn that computes for longer has a large job.
+const LARGE_JOB_CPU: Duration = Duration::from_millis(60);
+
+/// Tells how much of each sync's wait was for a processor that small work had filled.
+pub(super) struct WaitMeter {
+    /// The last commit, and the lingering after it.
+    pub disk_wait: Range<Instant>,
+    large_job_ended: Instant,
+    cpu_used: Duration,
+}
+
+impl WaitMeter {
+    pub fn new(now: Instant) -> Self {
+        Self { disk_wait: now..now, large_job_ended: now, cpu_used: Duration::ZERO }
+    }
+
+    /// The calling thread has come to a turn's commit.
+    pub fn note_turn(&mut self, now: Instant) {
+        let cpu_used = thread_cpu();
+        if cpu_used > std::mem::replace(&mut self.cpu_used, cpu_used) + LARGE_JOB_CPU {
+            self.large_job_ended = now;
+        }
+    }
+
+    pub fn delay(&self, arrived: Instant, now: Instant) -> Duration {
+        let since = arrived.max(self.large_job_ended);
+        let for_disk =
+            self.disk_wait.end.saturating_duration_since(self.disk_wait.start.max(since));
+        (now - since).saturating_sub(for_disk)
+    }
+}
+
+fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("no thread has used negative time")
+}
 
 /// The core's thread measures, and the network's threads obey.
 pub(crate) struct Intake(Mutex<Period>);
@@ -41,6 +84,9 @@ struct Period {
     served_per_s: f64,
     syncs: u32,
     late_syncs: u32,
+    longest_delay: Duration,
+    /// The time that the core's turns took, without their commits.
+    awake: Duration,
     /// Those that were waiting already when the core came to the one before, as one device's never are.
     queued_syncs: u32,
     last_sync_at: Instant,
@@ -56,6 +102,8 @@ impl Intake {
             served_per_s: 0.0,
             syncs: 0,
             late_syncs: 0,
+            longest_delay: Duration::ZERO,
+            awake: Duration::ZERO,
             queued_syncs: 0,
             last_sync_at: now,
             strict_until: now,
@@ -70,6 +118,12 @@ impl Intake {
         period.last_sync_at = now;
         let target = if now < period.strict_until { STRICT_DELAY_TARGET } else { DELAY_TARGET };
         period.late_syncs += u32::from(delay > target);
+        period.longest_delay = period.longest_delay.max(delay);
+    }
+
+    /// The core has been awake for `length`, until `now`.
+    pub fn note_turn(&self, length: Duration, now: Instant) {
+        self.period_at(now).awake += length;
     }
 
     /// A sync that `arrived` then has been answered.
@@ -105,14 +159,20 @@ impl Period {
             rate_per_s = (DECREASE * served_per_s).max(least_per_s).min(DECREASE * rate_per_s);
             calm_periods -= 1.0;
         }
-        rate_per_s =
-            (rate_per_s * INCREASE.powf(calm_periods)).clamp(RATE_MIN_PER_S, UNLIMITED_PER_S);
+        rate_per_s *= INCREASE.powf(calm_periods);
+        if self.longest_delay < STRICT_DELAY_TARGET && now >= self.strict_until {
+            let capacity_per_s = f64::from(self.syncs) / self.awake.as_secs_f64();
+            // With no sync and no turn that is not a number, which `max` leaves out.
+            rate_per_s = rate_per_s.max(SAFE_AWAKE_SHARE * capacity_per_s);
+        }
         Self {
             began: now,
-            rate_per_s,
+            rate_per_s: rate_per_s.clamp(RATE_MIN_PER_S, UNLIMITED_PER_S),
             served_per_s,
             syncs: 0,
             late_syncs: 0,
+            longest_delay: Duration::ZERO,
+            awake: Duration::ZERO,
             queued_syncs: 0,
             ..*self
         }
@@ -134,6 +194,7 @@ mod tests {
             let delay = if rate_per_s > capacity_per_s { LATE } else { Duration::ZERO };
             let syncs = (rate_per_s * PERIOD.as_secs_f64()).ceil() as u32;
             (0..syncs).for_each(|_| intake.note_sync(delay, *now));
+            intake.note_turn(Duration::from_secs_f64(f64::from(syncs) / capacity_per_s), *now);
             *now += PERIOD;
         }
         rate_per_s
@@ -147,6 +208,26 @@ mod tests {
             let share = crowd(&intake, &mut now, 50, capacity_per_s) / capacity_per_s;
             assert!((0.6..1.3).contains(&share), "{share} of {capacity_per_s} a second");
         }
+    }
+
+    #[test]
+    fn an_edge_that_has_its_processor_back_takes_a_hundred_syncs_a_second_within_one() {
+        let mut now = Instant::now();
+        let intake = Intake::new(now);
+        assert!(crowd(&intake, &mut now, 50, 2.0) < 3.0);
+        assert!(crowd(&intake, &mut now, 2, 1000.0) > 100.0);
+    }
+
+    #[test]
+    fn the_wait_behind_a_large_job_is_not_measured() {
+        let arrived = Instant::now();
+        let (mut meter, now) = (WaitMeter::new(arrived), arrived + LATE);
+        meter.note_turn(arrived);
+        meter.note_turn(now);
+        assert_eq!(meter.delay(arrived, now), LATE);
+        while thread_cpu() <= meter.cpu_used + LARGE_JOB_CPU {}
+        meter.note_turn(now);
+        assert_eq!(meter.delay(arrived, now + DELAY_TARGET), DELAY_TARGET);
     }
 
     #[test]

@@ -35,6 +35,7 @@ use founding::Founding;
 pub(crate) use inbox::Inbox;
 use inbox::{Event, Events, Read, Replier};
 pub(crate) use intake::Intake;
+use intake::WaitMeter;
 pub(crate) use pace::Priority;
 use pace::{Hurry, Pace};
 pub(crate) use recovery::Identity;
@@ -78,8 +79,7 @@ struct Shell {
     pace: Pace,
     /// How long the next turn waits for answers to the last, because that one's commit was slow.
     linger: Duration,
-    /// The last commit, and the lingering after it.
-    disk_wait: Range<Instant>,
+    waits: WaitMeter,
     hurry: Hurry,
     outbox: Outbox,
     packs: Arc<Packs>,
@@ -116,7 +116,7 @@ impl Driver {
             backlog: Backlog::default(),
             pace: Pace::new(Instant::now()),
             linger: Duration::ZERO,
-            disk_wait: Instant::now()..Instant::now(),
+            waits: WaitMeter::new(Instant::now()),
             hurry: Hurry::default(),
             outbox,
             packs,
@@ -155,11 +155,11 @@ impl Driver {
                 && self.shell.founding.honoured.is_none();
             let term = if is_in_doubt { Term::Provisional } else { Term::Lasting };
             let commit_began = Instant::now();
-            self.shell.note_delays(&sync_arrivals, commit_began);
+            self.shell.note_delays(&sync_arrivals, began..commit_began);
             match self.shell.disk.commit(term) {
                 Ok(()) => {
                     self.shell.linger = pace::linger(commit_began.elapsed());
-                    self.shell.disk_wait = commit_began..Instant::now() + self.shell.linger;
+                    self.shell.waits.disk_wait = commit_began..Instant::now() + self.shell.linger;
                     self.shell.publish_charter(&self.edge)?;
                     self.shell.note_standing(&self.edge);
                     self.shell.rules_file.update(&self.edge, self.shell.now());
@@ -340,12 +340,12 @@ impl Shell {
         CLOCK_START_MS + self.started.elapsed().as_millis() as Millis
     }
 
-    /// Tells the [`Intake`] how long each sync of this turn has waited for anything but the disk.
-    fn note_delays(&self, sync_arrivals: &[Instant], now: Instant) {
+    /// Tells the [`Intake`] how long this turn took, and how long each of its syncs has waited.
+    fn note_delays(&mut self, sync_arrivals: &[Instant], turn: Range<Instant>) {
+        self.waits.note_turn(turn.end);
+        self.events.intake.note_turn(turn.end - turn.start, turn.end);
         for &arrived in sync_arrivals {
-            let Range { start, end } = self.disk_wait;
-            let for_disk = end.saturating_duration_since(start.max(arrived));
-            self.events.intake.note_sync((now - arrived).saturating_sub(for_disk), now);
+            self.events.intake.note_sync(self.waits.delay(arrived, turn.end), turn.end);
         }
     }
 

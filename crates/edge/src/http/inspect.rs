@@ -35,13 +35,17 @@ pub(super) async fn health() -> Json<Health> {
     responses((status = OK, description = "It is ready", body = Health)),
 )]
 pub(super) async fn ready(State(service): Shared) -> Result<Json<Health>, Failure> {
+    check_ready(&service).await.map(|()| Json(Health { ok: true }))
+}
+
+pub(super) async fn check_ready(service: &Service) -> Result<(), Failure> {
     let check = service.inbox.read(|committed| match committed.disk_failure {
         Some(failure) => Err(failure.clone()),
         None => committed.check_stale(false),
     });
     check.await?;
     service.links.directory.check_not_dismissed()?;
-    service.check_seal_key().map(|()| Json(Health { ok: true }))
+    service.check_seal_key()
 }
 
 /// The variables and views that the caller may use

@@ -1,7 +1,7 @@
 //! Clients' connections. No client can hold one without making progress.
 //!
 //! A connection's first byte says whether it is TLS, which has the whole API, or plain HTTP, which
-//! has only packs.
+//! has only packs and the probes.
 
 use std::{future, io, pin::pin, sync::Arc, time::Duration};
 
@@ -165,7 +165,8 @@ async fn serve(
     if service.stopping.run_until_cancelled(peeked).await.unwrap_or(Ok(0))? == 0 {
         return Ok(());
     }
-    // A pack costs the core nothing, and ends a sync that it has already paid for. So it needs no turn.
+    // A pack costs the core nothing, and ends a sync that it has already paid for. So it needs no turn,
+    // and nor does a probe.
     if first != [TLS_HANDSHAKE] {
         return Box::pin(plain::answer_requests(guest.socket(stream, service), service)).await;
     }

@@ -37,7 +37,7 @@ pub(super) enum Content {
     NotModified(Pack),
     /// The range begins after the end of a pack of this length.
     BeyondEnd(u64),
-    Error(Vec<u8>),
+    Json(Vec<u8>),
 }
 
 /// A pack that a sync's reply has named
@@ -75,7 +75,7 @@ pub(super) async fn pack(
             Body::from_stream(chunks(pack, range, service.metrics.pack_sent_bytes.clone()))
         }
         Content::NotModified(_) | Content::BeyondEnd(_) => Body::empty(),
-        Content::Error(json) => json.into(),
+        Content::Json(json) => json.into(),
     };
     response.body(body).expect("these headers are valid")
 }
@@ -137,8 +137,11 @@ impl Answer {
     }
 
     pub fn refuse(status: StatusCode, code: ErrorCode, message: &str) -> Self {
-        let json = serde_json::to_vec(&ErrorBody { error: Failure::new(code, message).detail });
-        Self { status, content: Content::Error(json.expect("an error is plain data")) }
+        Self::json(status, &ErrorBody { error: Failure::new(code, message).detail })
+    }
+
+    pub fn json(status: StatusCode, body: &impl serde::Serialize) -> Self {
+        Self { status, content: Content::Json(serde_json::to_vec(body).expect("it is plain data")) }
     }
 
     pub fn headers(&self) -> Vec<(&'static str, String)> {
@@ -164,7 +167,7 @@ impl Answer {
                 let range = ("content-range", format!("bytes */{bytes}"));
                 vec![("content-length", "0".into()), range, not_kept]
             }
-            Content::Error(json) => {
+            Content::Json(json) => {
                 let kind = ("content-type", "application/json".into());
                 vec![("content-length", json.len().to_string()), kind, not_kept]
             }

@@ -1,7 +1,8 @@
-//! Packs as plain HTTP, which lets the kernel send them with no copy and no cipher.
+//! Packs as plain HTTP, which lets the kernel send them with no copy and no cipher. The probes
+//! are here too, since an overloaded edge cannot tell one from a device without paying for a handshake.
 //!
 //! hyper cannot hand a file to the kernel, so this is a small server of its own: `GET` and `HEAD`
-//! of one route, with keep-alive. It reads no bodies. Whatever else comes ends the connection.
+//! of three routes, with keep-alive. It reads no bodies. Whatever else comes ends the connection.
 
 use std::{
     io::{self, Write},
@@ -13,11 +14,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{
     Service,
+    inspect::check_ready,
     listener::HEADERS_LIMIT,
     pack::{self, Answer, Content},
 };
 use crate::{
-    api::ErrorCode,
+    api::{ErrorBody, ErrorCode, Health},
     socket::{Socket, within},
 };
 
@@ -25,9 +27,12 @@ use crate::{
 const HEAD_BYTES_MAX: usize = 16 << 10;
 const HEADERS_MAX: usize = 64;
 const READ_BYTES: usize = 512;
+const HEALTH: &str = "/health";
+const READY: &str = "/ready";
 
 /// One request, answered.
 struct Exchange {
+    route: &'static str,
     answer: Answer,
     wants_body: bool,
     is_last: bool,
@@ -55,7 +60,7 @@ async fn next_exchange(
 ) -> io::Result<Option<Exchange>> {
     loop {
         if !unread.is_empty()
-            && let Some(exchange) = Exchange::take(unread, service)
+            && let Some(exchange) = Exchange::take(unread, service).await
         {
             return Ok(Some(exchange));
         }
@@ -68,19 +73,29 @@ async fn next_exchange(
 
 impl Exchange {
     /// Takes the first request from `unread`, if all of it is there.
-    fn take(unread: &mut Vec<u8>, service: &Service) -> Option<Self> {
+    async fn take(unread: &mut Vec<u8>, service: &Service) -> Option<Self> {
         let began = Instant::now();
+        let (mut exchange, bytes) = Self::parse(unread, service)?;
+        unread.drain(..bytes);
+        if exchange.route == READY
+            && let Err(failure) = Box::pin(check_ready(service)).await
+        {
+            exchange.answer = Answer::json(failure.status(), &ErrorBody { error: failure.detail });
+        }
+        let status = exchange.answer.status.as_u16();
+        service.metrics.count_request(exchange.route, status, began.elapsed());
+        Some(exchange)
+    }
+
+    /// Also gives the request's length.
+    fn parse(unread: &[u8], service: &Service) -> Option<(Self, usize)> {
         let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
         let mut request = httparse::Request::new(&mut headers);
-        let (exchange, bytes) = match request.parse(unread) {
-            Ok(httparse::Status::Complete(bytes)) => (Self::answer(&request, service), bytes),
-            Ok(httparse::Status::Partial) if unread.len() < HEAD_BYTES_MAX => return None,
-            _ => (Self::refusal(), unread.len()),
-        };
-        unread.drain(..bytes);
-        let status = exchange.answer.status.as_u16();
-        service.metrics.count_request(pack::ROUTE, status, began.elapsed());
-        Some(exchange)
+        match request.parse(unread) {
+            Ok(httparse::Status::Complete(bytes)) => Some((Self::answer(&request, service), bytes)),
+            Ok(httparse::Status::Partial) if unread.len() < HEAD_BYTES_MAX => None,
+            _ => Some((Self::refusal(), unread.len())),
+        }
     }
 
     fn answer(request: &httparse::Request, service: &Service) -> Self {
@@ -92,23 +107,31 @@ impl Exchange {
             || values("content-length").any(|length| length != b"0");
         // A proxy may send the whole URL.
         let target = request.path.and_then(|target| target.parse::<Uri>().ok());
-        let id = target.as_ref().and_then(|target| target.path().strip_prefix("/v1/packs/"));
-        let (Some(method @ ("GET" | "HEAD")), Some(id), false) = (request.method, id, has_body)
+        let path = target.as_ref().map(Uri::path);
+        let (Some(method @ ("GET" | "HEAD")), Some(path), false) = (request.method, path, has_body)
         else {
+            return Self::refusal();
+        };
+        let (route, answer) = if let Some(id) = path.strip_prefix("/v1/packs/") {
+            (pack::ROUTE, Answer::find(service, id, method == "GET", values))
+        } else if let Some(probe) = [HEALTH, READY].into_iter().find(|&it| it == path) {
+            (probe, Answer::json(StatusCode::OK, &Health { ok: true }))
+        } else {
             return Self::refusal();
         };
         let asks_to_close = values("connection").any(|it| it.eq_ignore_ascii_case(b"close"));
         Self {
-            answer: Answer::find(service, id, method == "GET", values),
+            route,
+            answer,
             wants_body: method == "GET",
             is_last: asks_to_close || request.version != Some(1),
         }
     }
 
     fn refusal() -> Self {
-        let message = "plain HTTP serves only GET /v1/packs/{id}; use https";
+        let message = "plain HTTP serves only GET /v1/packs/{id}, /health and /ready; use https";
         let answer = Answer::refuse(StatusCode::BAD_REQUEST, ErrorCode::Invalid, message);
-        Self { answer, wants_body: true, is_last: true }
+        Self { route: pack::ROUTE, answer, wants_body: true, is_last: true }
     }
 
     async fn send(&self, socket: &mut Socket, service: &Service) -> io::Result<()> {
@@ -125,7 +148,7 @@ impl Exchange {
                 let sent = &service.metrics.pack_sent_bytes;
                 socket.send_file(&pack.file, range.clone(), &service.large_bursts, sent).await
             }
-            Content::Error(json) if self.wants_body => {
+            Content::Json(json) if self.wants_body => {
                 head.extend(json);
                 socket.write_all(&head).await
             }

@@ -59,6 +59,8 @@ struct Visit {
     token: Option<(String, Pass)>,
     /// With the subject that this connection counts against.
     place: Option<Place>,
+    /// Whether its subject holds enough others.
+    is_surplus: bool,
     requests: u64,
     /// What it has sent without a token, and its place among those who have sent much.
     stranger: (usize, Option<Share>),
@@ -70,6 +72,7 @@ impl Visitor {
             subjects,
             token: None,
             place: None,
+            is_surplus: false,
             requests: 0,
             stranger: (0, None),
         })))
@@ -93,9 +96,10 @@ impl Visitor {
         *sent <= STRANGER_BYTES || place.is_some()
     }
 
-    /// Whether it should be asked to connect anew, before small requests add up to too much.
+    /// Whether it should be asked to connect anew, as surplus, or before small requests add up to too much.
     pub fn should_leave(&self) -> bool {
-        lock(&self.0).stranger.0 > STRANGER_BYTES / 2
+        let visit = lock(&self.0);
+        visit.is_surplus || visit.stranger.0 > STRANGER_BYTES / 2
     }
 
     pub fn verify(
@@ -113,33 +117,37 @@ impl Visitor {
     }
 
     /// Lets a request through. The connection counts against `subject`, if there is one, and so does
-    /// the request until its place is dropped.
+    /// the request until its place is dropped. A surplus connection is served once, since it may be a
+    /// proxy's, whose idle ones the caller cannot close.
     pub fn admit(&self, subject: Option<&str>) -> Result<Option<Place>, Failure> {
         let mut visit = lock(&self.0);
         let Subjects { connections, requests, .. } = visit.subjects.clone();
         if visit.place.as_ref().map(|place| place.subject.as_str()) != subject {
-            let refusal = "connections; close one";
-            visit.place = subject.map(|it| connections.enter(it, refusal)).transpose()?;
+            visit.place = subject.and_then(|it| connections.enter(it));
+            visit.is_surplus = subject.is_some() && visit.place.is_none();
         }
-        let refusal = "unanswered requests; wait for one";
-        let place = subject.map(|it| requests.enter(it, refusal)).transpose()?;
+        let place = subject.map(|it| requests.enter(it).ok_or_else(too_many)).transpose()?;
         visit.requests += 1;
         visit.stranger = (0, None);
         Ok(place)
     }
 }
 
+fn too_many() -> Failure {
+    let message = format!("one subject may wait on {PLACES_MAX} connections; wait for an answer");
+    Failure::new(ErrorCode::SlowDown, message)
+}
+
 impl Counts {
-    fn enter(self, subject: &str, refusal: &str) -> Result<Place, Failure> {
+    fn enter(self, subject: &str) -> Option<Place> {
         let mut counts = lock(&self.0);
         let count = counts.entry(subject.to_owned()).or_default();
         if *count == PLACES_MAX {
-            let message = format!("one subject may hold {PLACES_MAX} {refusal}");
-            return Err(Failure::new(ErrorCode::SlowDown, message));
+            return None;
         }
         *count += 1;
         drop(counts);
-        Ok(Place { counts: self, subject: subject.to_owned() })
+        Some(Place { counts: self, subject: subject.to_owned() })
     }
 }
 

@@ -199,13 +199,15 @@ fn a_pack_comes_whole_or_by_range_over_one_plain_connection_and_over_tls_with_no
 }
 
 #[test]
-fn plain_http_serves_nothing_but_packs_whatever_the_token() {
+fn plain_http_serves_nothing_but_packs_and_probes_whatever_the_token() {
     let cluster = Cluster::start(PINECREST, 1);
     let token = cluster.operator(0).authorization.unwrap();
     let (pack, long) = (format!("/v1/packs/{}", "0".repeat(32)), "x".repeat(40_000));
     for (method, path, header) in [
         ("GET", "/v1/schema", ("authorization", &*token)),
-        ("GET", "/health", ("accept", "*/*")),
+        ("GET", "/metrics", ("authorization", &*token)),
+        ("GET", "/console/", ("accept", "*/*")),
+        ("POST", "/health", ("accept", "*/*")),
         ("POST", &pack, ("accept", "*/*")),
         // A cache in front might take the body for a second request, or the other way round.
         ("GET", &pack, ("content-length", "5")),
@@ -216,6 +218,18 @@ fn plain_http_serves_nothing_but_packs_whatever_the_token() {
         assert!(plain.ask(method, path, &[header]).fails(400, "invalid").contains("use https"));
         assert!(plain.has_ended());
     }
+}
+
+#[test]
+fn probes_by_plain_http_say_what_those_over_tls_say() {
+    let mut cluster = Cluster::start(PINECREST, 2);
+    let probe = |cluster: &Cluster, path| Plain::connect(cluster).ask("GET", path, &[]).status;
+    cluster.await_agreement();
+    assert_eq!([probe(&cluster, "/health"), probe(&cluster, "/ready")], [200, 200]);
+    (0..2).for_each(|seat| cluster.stop_edge(seat));
+    std::fs::remove_dir_all(cluster.folder.data_path(0)).unwrap();
+    cluster.start_edge(0);
+    assert_eq!([probe(&cluster, "/health"), probe(&cluster, "/ready")], [200, 503]);
 }
 
 #[test]
