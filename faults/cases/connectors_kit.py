@@ -18,6 +18,8 @@ from pathlib import Path
 from kit import BIN, Cluster, port, until
 
 PG = Path(max(glob.glob("/usr/lib/postgresql/*/bin")))
+# `cargo xtask faults` installs it there. It is outside the checkout, which the user `postgres` may be unable to read.
+PG_18 = Path("/var/cache/driftwood/postgresql-18/bin")
 AS_OWNER = dict(user="postgres", group="postgres") if os.getuid() == 0 else {}
 for name in [it for it in os.environ if it.startswith("PG") or it.lower().endswith("_proxy")]:
     del os.environ[name]

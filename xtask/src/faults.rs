@@ -31,13 +31,39 @@ pub const PROGRAMS: &[(&str, &str)] = &[
     ("pg_ctlcluster", "postgresql"),
 ];
 
+/// Debian has one version of PostgreSQL, so this comes from conda-forge. `connectors_kit.py` names the folder too.
+const POSTGRESQL_18: &str = "/var/cache/driftwood/postgresql-18";
+/// The cases that run it.
+pub const POSTGRESQL_18_CASES: &[&str] = &[
+    "follower-freezes-a-generated-column-after-an-upgrade",
+    "follower-never-starts-under-a-transaction-timeout",
+];
+
 pub fn run(words: &[String]) -> Result<()> {
     check_machine().context("the fault cases were not run")?;
     tools::install_programs(PROGRAMS)?;
+    // Its cases then fail or are skipped, and the others are played.
+    install_postgresql_18().unwrap_or_else(|error| eprintln!("No PostgreSQL 18: {error:#}"));
     shell::run(&mut cargo(BUILD))?;
     let mut cases = Command::new("python3");
     cases.arg(shell::root().join("faults/run")).arg("--bin").arg(shell::target()?.join("release"));
     shell::run(cases.args(words))
+}
+
+pub fn can_have_postgresql_18() -> bool {
+    has_postgresql_18() || tools::is_on_path("micromamba")
+}
+
+fn has_postgresql_18() -> bool {
+    shell::succeeds(Command::new(format!("{POSTGRESQL_18}/bin/postgres")).arg("--version"))
+}
+
+fn install_postgresql_18() -> Result<()> {
+    if has_postgresql_18() {
+        return Ok(());
+    }
+    let create = ["create", "--yes", "--quiet", "--channel", "conda-forge", "--prefix"];
+    shell::run(Command::new("micromamba").args(create).args([POSTGRESQL_18, "postgresql=18"]))
 }
 
 /// Says what this machine lacks, of what cannot be installed.

@@ -25,7 +25,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use driftwood::flow::SqlError;
-use driftwood_edge::{ServeError, ServeOptions};
+use driftwood_edge::{ServeError, ServeOptions, signals};
 
 /// Convergent shared state, and views of it that converge too.
 #[derive(Parser)]
@@ -71,8 +71,9 @@ enum Command {
     Device(device::Options),
 }
 
-fn main() -> ExitCode {
-    let outcome = match Arguments::parse().command {
+fn run(command: Command) -> anyhow::Result<()> {
+    signals::stand_in_for_init()?;
+    match command {
         Command::Check(options) => check::run(&options),
         Command::Explain(options) => explain::run(&options),
         Command::Serve(options) => serve(options),
@@ -84,7 +85,11 @@ fn main() -> ExitCode {
         Command::Operator(command) => command.run(),
         Command::Recovery(command) => command.run(),
         Command::Device(options) => device::run(options),
-    };
+    }
+}
+
+fn main() -> ExitCode {
+    let outcome = run(Arguments::parse().command);
     let Some(error) = outcome.err().filter(|it| !it.is::<answer::ReaderEnded>()) else {
         return ExitCode::SUCCESS;
     };

@@ -27,6 +27,7 @@ mod public_certificate;
 mod readers;
 mod sdk_counts;
 mod server;
+pub mod signals;
 mod socket;
 mod threads;
 mod tls;

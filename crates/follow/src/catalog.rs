@@ -1,6 +1,8 @@
 //! What PostgreSQL's catalog says of a publication. Logical replication tells nothing of DDL, so
 //! this is read again with every snapshot.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use driftwood_client::api::{RelationKind, Schema};
 use driftwood_postgres::Connection;
@@ -20,6 +22,8 @@ pub struct Source {
     pub key: Vec<String>,
     /// Whether the stream has the old key of a row whose key changes. A partition logs its own identity.
     pub streams_old_keys: bool,
+    /// `LOCK` needs a right to the whole table, and the role may have one only to some columns.
+    pub is_lockable: bool,
     /// The publication's `WHERE`.
     filter: Option<String>,
     is_partitioned: bool,
@@ -46,7 +50,21 @@ impl Source {
     /// The table as `FROM` and `LOCK` name it. Tables that inherit from it are published apart.
     pub fn in_sql(&self) -> String {
         let only = if self.is_partitioned { "" } else { "ONLY " };
-        format!("{only}{}.{}", escape_identifier(&self.schema), escape_identifier(&self.name))
+        format!("{only}{}", self.full_name())
+    }
+
+    fn full_name(&self) -> String {
+        format!("{}.{}", escape_identifier(&self.schema), escape_identifier(&self.name))
+    }
+
+    /// Whether it still has the name and the files that it has in the open snapshot. Unlike `pg_class`,
+    /// the functions tell of the present.
+    pub fn is_as_in_snapshot(&self, database: &mut Connection) -> Result<bool> {
+        let query = "SELECT to_regclass($2)::oid IS NOT DISTINCT FROM $1::oid AND NOT EXISTS (
+            SELECT FROM pg_class
+            WHERE oid = ANY (ARRAY(SELECT relid::oid FROM pg_partition_tree($1::oid)) || $1::oid)
+                AND relfilenode <> coalesce(pg_relation_filenode(oid), 0))";
+        Ok(database.query_one(query, &[&self.oid, &self.full_name()])?.get(0))
     }
 
     /// Which of the rows that [`Self::in_sql`] gives were published at the time of the snapshot.
@@ -70,21 +88,36 @@ impl Source {
 /// Reads one publication's tables.
 pub struct Catalog {
     publication: String,
-    /// The names of the cluster's tables.
-    targets: Vec<String>,
+    /// The names of the tables that the cluster has had in this session, and of their columns. They decide
+    /// whether a generated column is followed, or a table beside an export.
+    tables: BTreeSet<String>,
+    columns: BTreeSet<String>,
     query: Statement,
 }
 
 impl Catalog {
     pub fn new(database: &mut Connection, publication: &str, schema: &Schema) -> Result<Self> {
-        let tables = schema.relations.iter().filter(|it| it.kind == RelationKind::Table);
-        let targets = tables.map(|it| it.name.clone()).collect();
         let query = database.prepare(include_str!("catalog.sql"))?;
-        Ok(Self { publication: publication.into(), targets, query })
+        let (tables, columns) = Default::default();
+        let mut catalog = Self { publication: publication.into(), tables, columns, query };
+        catalog.learn(schema);
+        Ok(catalog)
+    }
+
+    /// Says whether the cluster has gained a table or a column.
+    pub fn learn(&mut self, schema: &Schema) -> bool {
+        let known = self.columns.len();
+        for table in schema.relations.iter().filter(|it| it.kind == RelationKind::Table) {
+            self.tables.insert(table.name.clone());
+            self.columns
+                .extend(table.columns.iter().map(|it| format!("{}.{}", table.name, it.name)));
+        }
+        self.columns.len() > known
     }
 
     pub fn read(&self, database: &mut Connection) -> Result<Vec<Published>> {
-        let tables = database.query(&self.query, &[&self.publication, &self.targets])?;
+        let [names, columns] = [&self.tables, &self.columns].map(Vec::from_iter);
+        let tables = database.query(&self.query, &[&self.publication, &names, &columns])?;
         for table in &tables {
             ensure!(
                 !table.get::<_, bool>("has_unlogged_part"),
@@ -109,6 +142,7 @@ fn published(row: &Row) -> Published {
             .collect(),
         key: row.get("key"),
         streams_old_keys: row.get("streams_old_keys"),
+        is_lockable: row.get("is_lockable"),
         filter: row.get("rowfilter"),
         is_partitioned: row.get("is_partitioned"),
         membership: row.get("membership"),

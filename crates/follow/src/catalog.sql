@@ -1,4 +1,5 @@
--- The tables of the publication $1. A catalog row's xmin changes whenever the row does.
+-- The tables of the publication $1. $2 has the names of the cluster's tables, and $3 of their columns, as
+-- `table.column`. A catalog row's xmin changes whenever the row does.
 WITH key_columns AS NOT MATERIALIZED (
     SELECT c.oid AS relid, a.attnum, a.attname::text AS name
     FROM pg_class c
@@ -7,6 +8,7 @@ WITH key_columns AS NOT MATERIALIZED (
     WHERE CASE c.relreplident WHEN 'i' THEN i.indisreplident ELSE i.indisprimary END
 )
 SELECT c.oid, t.schemaname::text, t.tablename::text, t.rowfilter, c.relkind = 'p' AS is_partitioned,
+    has_table_privilege(c.oid, 'SELECT') AS is_lockable,
     columns.names, columns.types, columns.outputs, tree.has_unlogged_part,
     key.names AS key, tree.streams_old_keys,
     concat_ws(
@@ -70,7 +72,14 @@ LATERAL (
         bool_or(y.typtype NOT IN ('b', 'e') OR y.typcategory = 'A') AS has_nested_types
     FROM pg_attribute a
     JOIN pg_type y ON y.oid = a.atttypid
-    WHERE a.attrelid = c.oid AND a.attname = ANY (t.attnames)
+    -- Rows are read by SELECT, so a generated column needs no place in the stream. Whether `attnames` has
+    -- it depends on PostgreSQL's version. It is followed if the cluster has it, unless a list leaves it out.
+    WHERE a.attrelid = c.oid AND NOT a.attisdropped AND CASE
+        WHEN a.attgenerated = '' OR EXISTS (
+            SELECT FROM pg_publication_rel r WHERE r.prpubid = p.oid AND r.prrelid = c.oid AND r.prattrs IS NOT NULL
+        ) THEN a.attname = ANY (t.attnames)
+        ELSE concat(t.tablename, '.', a.attname) = ANY ($3::text[])
+    END
 ) columns
 WHERE p.pubname = $1 AND NOT (t.schemaname = 'driftwood' AND t.tablename IN ('followers', 'follower_writes'))
     -- An export in the follower's schema cannot be taken out of a publication of all tables.

@@ -17,6 +17,9 @@ struct Noted {
     schema: String,
     oid: u32,
     columns: Vec<String>,
+    /// No session has found its name vacant. Any table of that name was then swapped in for it.
+    #[serde(default)]
+    is_name_held: bool,
 }
 
 impl Dropped {
@@ -33,9 +36,16 @@ impl Dropped {
         for table in &noted {
             let is_published =
                 published.iter().any(|it| it.name == table.name && it.schema == table.schema);
+            if is_published {
+                continue;
+            }
             // One that still stands was taken out of the publication on purpose.
-            if !is_published && table.successor(database)? != Some(table.oid) {
-                dropped.push(table.clone());
+            let successor = table.successor(database)?;
+            if successor != Some(table.oid) {
+                dropped.push(Noted {
+                    is_name_held: table.is_name_held && successor.is_some(),
+                    ..table.clone()
+                });
             }
         }
         let all = BTreeSet::from_iter(published.iter().map(Noted::of).chain(dropped.clone()));
@@ -58,15 +68,23 @@ impl Dropped {
 impl Noted {
     fn of(source: &Source) -> Self {
         let columns = source.columns.iter().map(|it| it.name.clone()).collect();
-        Self { name: source.name.clone(), schema: source.schema.clone(), oid: source.oid, columns }
+        Self {
+            name: source.name.clone(),
+            schema: source.schema.clone(),
+            oid: source.oid,
+            columns,
+            is_name_held: true,
+        }
     }
 
-    /// The table that has its name now. Another that has none of its columns is unrelated.
+    /// The table that has its name now. One that came later, with none of its columns, is unrelated.
     fn successor(&self, database: &mut Connection) -> Result<Option<u32>> {
         let query = "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-            WHERE n.nspname = $1 AND c.relname = $2 AND c.relkind IN ('r', 'p') AND (c.oid = $3 OR EXISTS (
+            WHERE n.nspname = $1 AND c.relname = $2 AND c.relkind IN ('r', 'p') AND (c.oid = $3 OR $5 OR EXISTS (
                 SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY ($4::text[])))";
-        let Self { name, schema, oid, columns } = self;
-        Ok(database.query_opt(query, &[schema, name, oid, columns])?.map(|row| row.get(0)))
+        let Self { name, schema, oid, columns, is_name_held } = self;
+        Ok(database
+            .query_opt(query, &[schema, name, oid, columns, is_name_held])?
+            .map(|row| row.get(0)))
     }
 }

@@ -20,6 +20,8 @@ const MARKER_PREFIX: &str = "driftwood";
 const COMPARING: &str = "hashtextextended('driftwood compare ' || $1, 0)";
 /// Under this name, `follower_writes` has a note of the tables. A table of its own would need new grants.
 const TABLES_NOTE: &str = "'tables of ' || $1";
+/// And under this one, the time of the last new write, in seconds since 1970.
+const TIME_NOTE: &str = "'last write of ' || $1";
 
 pub struct Lease {
     database: Connection,
@@ -97,20 +99,26 @@ impl Lease {
 
     /// Logs a write durably, and forgets those before the previous one.
     pub fn log(&mut self, write: &LoggedWrite) -> Result<()> {
-        let statement = "WITH forgotten AS (
+        let statement = format!("WITH forgotten AS (
                 DELETE FROM driftwood.follower_writes WHERE follower = $1 AND number + 1 < $2
+            ), timed AS (
+                INSERT INTO driftwood.follower_writes SELECT {TIME_NOTE}, 0, NULL, extract(epoch FROM now())::text
+                WHERE NOT EXISTS (SELECT FROM driftwood.follower_writes WHERE follower = $1 AND number = $2)
+                ON CONFLICT (follower, number) DO UPDATE SET stamp = excluded.stamp
             )
             INSERT INTO driftwood.follower_writes VALUES ($1, $2, $3, $4)
-            ON CONFLICT (follower, number) DO UPDATE SET read_token = $3";
-        self.run(statement, &[&write.number, &write.read_token, &write.stamp])
+            ON CONFLICT (follower, number) DO UPDATE SET read_token = $3");
+        self.run(&statement, &[&write.number, &write.read_token, &write.stamp])
     }
 
-    /// If another follower has been current since `time`, the cluster has the logged writes, and they count.
+    /// If another follower has written or been current since `time`, the cluster has the logged writes, and they count.
     pub fn forget_writes_unless_followed_since(&mut self, time: Instant) -> Result<()> {
-        let statement = "DELETE FROM driftwood.follower_writes WHERE follower = $1 AND NOT EXISTS (
-            SELECT FROM driftwood.followers
-            WHERE name = $1 AND current_as_of > now() - make_interval(secs => $2))";
-        self.run(statement, &[&time.elapsed().as_secs_f64()])
+        let statement = format!("DELETE FROM driftwood.follower_writes
+            WHERE follower = $1 AND now() - make_interval(secs => $2) >= ALL (
+                SELECT current_as_of FROM driftwood.followers WHERE name = $1
+                UNION ALL
+                SELECT to_timestamp(stamp::float8) FROM driftwood.follower_writes WHERE follower = {TIME_NOTE})");
+        self.run(&statement, &[&time.elapsed().as_secs_f64()])
     }
 
     /// What [`Self::note_tables`] was last given.

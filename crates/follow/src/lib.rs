@@ -37,6 +37,9 @@ use crate::{lease::Lease, rota::Rota, session::Session, table::Misfit, writer::W
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// For how long a scan may at first give no row, if the takeover time is shorter.
 const SCAN_PATIENCE_MIN: Duration = Duration::from_secs(30);
+/// PostgreSQL 17 added this timeout, and a comparison or a wait for a slot may outlast it at every try.
+const NO_TRANSACTION_TIMEOUT: &str = "SELECT set_config('transaction_timeout', '0', false)
+    WHERE current_setting('transaction_timeout', true) <> '0'";
 
 /// What to follow, and how.
 pub struct Follower {

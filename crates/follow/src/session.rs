@@ -14,8 +14,8 @@ use driftwood_postgres::Connection;
 use postgres::error::SqlState;
 
 use crate::{
-    Event, Follower, Interruption,
-    catalog::{Catalog, check_server},
+    Event, Follower, Interruption, NO_TRANSACTION_TIMEOUT,
+    catalog::{Catalog, Source, check_server},
     changes::{Changed, Changes, Scope, Snapshot},
     dropped::Dropped,
     mirror::Mirror,
@@ -68,7 +68,8 @@ impl<'a> Session<'a> {
     ) -> Result<Self> {
         let schema = writer.schema()?;
         let mut reader = follower.database.connect()?;
-        reader.batch_execute(&format!("{TEXT_FORMS}; {READER_SETTINGS}"))?;
+        reader
+            .batch_execute(&format!("{NO_TRANSACTION_TIMEOUT}; {TEXT_FORMS}; {READER_SETTINGS}"))?;
         let catalog = Catalog::new(&mut reader, &follower.publication, &schema)?;
         let sources = Vec::from_iter(catalog.read(&mut reader)?.into_iter().map(|it| it.source));
         // Once more, since a follower may have stood by for long. Any later change ends the session.
@@ -173,7 +174,9 @@ impl<'a> Session<'a> {
         *lag_ms = ((waited + began.elapsed()).as_millis() as u64).max(*lag_ms);
         if self.noted_current_at.is_none_or(|it| it.elapsed() >= ROUND_GAP_MAX) {
             self.writer.check_cluster()?;
-            if self.replaced.is_empty() {
+            // The next round may find more to follow.
+            let has_grown = self.catalog.learn(&self.writer.schema()?);
+            if self.replaced.is_empty() && !has_grown {
                 self.writer.lease.note_current(snapshot_time)?;
             }
             self.noted_current_at = Some(began);
@@ -185,10 +188,17 @@ impl<'a> Session<'a> {
     fn take_snapshot(&mut self) -> Result<SystemTime> {
         // A table that is truncated or rewritten after a snapshot looks empty in it, so the locks
         // come first. Waiting for one while holding another could deadlock a user's migration.
-        let lock = |it: &Followed| {
-            format!("LOCK {} IN ACCESS SHARE MODE NOWAIT;", it.mirror.table.source.in_sql())
-        };
-        let locks = String::from_iter(self.tables.iter().map(lock));
+        let sources = self.tables.iter().map(|it| &it.mirror.table.source);
+        let (lockable, others): (Vec<_>, Vec<_>) = sources.partition(|it| it.is_lockable);
+        let lock = |it: &&Source| format!("LOCK {} IN ACCESS SHARE MODE NOWAIT;", it.in_sql());
+        let mut locks = String::from_iter(lockable.iter().map(lock));
+        // A query takes the same lock, but only after the snapshot.
+        locks.extend(others.iter().map(|it| {
+            format!(
+                "SET LOCAL lock_timeout = 1; SELECT FROM {} LIMIT 0; RESET lock_timeout;",
+                it.in_sql()
+            )
+        }));
         let begin = format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {locks}");
         while let Err(error) = self.reader.batch_execute(&begin) {
             match error.downcast_ref().and_then(postgres::Error::code) {
@@ -201,6 +211,9 @@ impl<'a> Session<'a> {
             self.reader.batch_execute("ROLLBACK")?;
             self.writer.lease.renew()?;
             thread::sleep(ROUND_GAP_MIN);
+        }
+        for source in others {
+            ensure!(source.is_as_in_snapshot(&mut self.reader)?, RESHAPED);
         }
         let (time, snapshot) = self.read_snapshot()?;
         self.changes.advance_to(snapshot);

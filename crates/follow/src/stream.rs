@@ -21,7 +21,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Interruption, feedback, table::TEXT_FORMS};
+use crate::{Interruption, NO_TRANSACTION_TIMEOUT, feedback, table::TEXT_FORMS};
 
 /// How many messages are read ahead. Each may hold a whole row.
 const BUFFERED_MESSAGES: usize = 256;
@@ -95,7 +95,7 @@ async fn start(
     let create =
         format!("CREATE_REPLICATION_SLOT {slot} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'nothing')");
     let mut connection = Replication::open(&database).await?;
-    connection.run(&format!("{TEXT_FORMS}; {SETTINGS}")).await?;
+    connection.run(&format!("{NO_TRANSACTION_TIMEOUT}; {TEXT_FORMS}; {SETTINGS}")).await?;
     connection.run(&create).await?;
     connection.start(&format!("START_REPLICATION SLOT {slot} LOGICAL 0/0 ({options})")).await?;
     // `wal_sender_timeout` runs from here, whatever the follower is busy with.

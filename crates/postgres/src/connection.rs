@@ -19,7 +19,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_postgres::{
-    AsyncMessage, Client, Row, Statement, ToStatement,
+    AsyncMessage, Client, Config, Row, Statement, ToStatement,
     types::{ToSql, Type},
 };
 
@@ -198,7 +198,8 @@ async fn in_time<T>(database: &Database, work: impl Future<Output = Result<T>>) 
 
 /// Also gives the task that serves the client. To drop that closes the socket.
 async fn log_in(database: &Database, report: Sender<Error>) -> Result<(Client, JoinSet<()>)> {
-    let (client, mut socket) = database.config.connect(database.tls.for_library()).await?;
+    let open = |config: Config| async move { config.connect(database.tls.for_library()).await };
+    let (client, mut socket) = database.log_in(open, |it| Some(it.code()?.code())).await?;
     let mut task = JoinSet::new();
     task.spawn(async move {
         while let Some(message) = poll_fn(|context| socket.poll_message(context)).await {

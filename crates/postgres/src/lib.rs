@@ -13,7 +13,10 @@ use anyhow::{Context, Result, ensure};
 pub use connection::{Connection, Doubt};
 pub use replication::{Incoming, Outgoing, Replication, ReplicationError};
 use tls::{Connector, SslMode, Tls};
-use tokio_postgres::{Config, config::Host};
+use tokio_postgres::{
+    Config,
+    config::{Host, SslNegotiation},
+};
 use url::{Environment, FORM, Url};
 
 const DEFAULT_PORT: u16 = 5432;
@@ -21,6 +24,14 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A server that has vanished without closing its connections is noticed after about this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 const KEEPALIVE_GAP: Duration = Duration::from_secs(10);
+
+/// How each SQLSTATE begins that [is transient](is_transient). It tells of a lost connection, a transaction
+/// that took too long or was rolled back, a standby that is yet to be promoted, a lack of resources, a lock
+/// that was not granted in time, or an operator's intervention.
+pub const TRANSIENT_STATES: [&str; 8] =
+    ["08", "25006", "25P03", "25P04", "40", "53", "55P03", "57"];
+/// The SQLSTATE of a login that `pg_hba.conf` does not admit.
+const NOT_ADMITTED: &str = "28000";
 
 /// A database, and how to log in to it. It displays as its URL without the password or options.
 #[derive(Clone)]
@@ -65,6 +76,9 @@ impl Database {
             tls.mode = SslMode::Disable;
         }
         config.ssl_mode(tls.mode.negotiation());
+        if tls.is_direct && tls.mode != SslMode::Disable {
+            config.ssl_negotiation(SslNegotiation::Direct);
+        }
         Ok(Self { config, tls: tls.connector()? })
     }
 
@@ -76,6 +90,24 @@ impl Database {
     /// Opens a blocking connection.
     pub fn connect(&self) -> Result<Connection> {
         Connection::open(self).with_context(|| format!("cannot connect to {self}"))
+    }
+
+    /// Logs in by `open`. As in libpq, if TLS is only preferred and the server's rules do not admit the login,
+    /// it is tried again without. `state` gives an error's SQLSTATE.
+    async fn log_in<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        open: impl Fn(Config) -> F,
+        state: fn(&E) -> Option<&str>,
+    ) -> Result<T, E> {
+        let is_not_admitted = |error: &E| state(error) == Some(NOT_ADMITTED);
+        let is_optional = self.config.get_ssl_mode() == SslMode::Prefer.negotiation();
+        let refusal = match open(self.config.clone()).await {
+            Err(error) if is_optional && is_not_admitted(&error) => error,
+            outcome => return outcome,
+        };
+        let mut plain = self.config.clone();
+        plain.ssl_mode(SslMode::Disable.negotiation());
+        open(plain).await.map_err(|error| if is_not_admitted(&error) { refusal } else { error })
     }
 
     /// A host's name or address, or the folder of a Unix socket.
@@ -123,9 +155,6 @@ fn is_transient_io(error: &io::Error) -> bool {
     error.kind() != io::ErrorKind::InvalidData
 }
 
-/// The same for an SQLSTATE. It tells of a lost connection, a transaction that idled too long or was
-/// rolled back, a standby that is yet to be promoted, a lack of resources, a lock that was not granted in
-/// time, or an operator's intervention.
 fn is_transient_state(state: &str) -> bool {
-    ["08", "25006", "25P03", "40", "53", "55P03", "57"].iter().any(|class| state.starts_with(class))
+    TRANSIENT_STATES.iter().any(|class| state.starts_with(class))
 }

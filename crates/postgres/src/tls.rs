@@ -34,6 +34,8 @@ const IP_ADDRESS_MISMATCH: i32 = 64;
 /// What is asked of TLS.
 pub struct Tls {
     pub mode: SslMode,
+    /// Whether the handshake begins without asking the server, which PostgreSQL 17 and later allow.
+    pub is_direct: bool,
     roots: Option<PathBuf>,
     revocations: Option<PathBuf>,
     /// The least and the greatest.
@@ -52,7 +54,7 @@ pub struct Connector {
 pub enum SslMode {
     /// No TLS.
     Disable,
-    /// TLS if the server offers it.
+    /// TLS if the server offers it, and admits the login with it.
     Prefer,
     /// TLS, with any certificate.
     Require,
@@ -100,13 +102,23 @@ impl Tls {
         let mode = url.take("sslmode").map_or(Ok(default), |name| name.parse())?;
         ensure!(!is_system || mode == default, "sslrootcert=system needs sslmode=verify-full");
         let roots = roots.filter(|_| !is_system);
-        Ok(Self { mode, roots, revocations, versions: take_versions(url)? })
+        let is_direct = match url.take("sslnegotiation").as_deref() {
+            None | Some("postgres") => false,
+            Some("direct") if mode >= SslMode::Require => true,
+            Some(_) => {
+                bail!("sslnegotiation must be postgres, or direct with sslmode=require or stricter")
+            }
+        };
+        Ok(Self { mode, is_direct, roots, revocations, versions: take_versions(url)? })
     }
 
     pub fn connector(&self) -> Result<Connector> {
         let mut settings = SslConnector::builder(SslMethod::tls_client())?;
         settings.set_min_proto_version(Some(self.versions[0]))?;
         settings.set_max_proto_version(Some(self.versions[1]))?;
+        if self.is_direct {
+            postgres_openssl::set_postgresql_alpn(&mut settings)?;
+        }
         match self.trusted()? {
             Some(store) => settings.set_cert_store(store),
             None => settings.set_verify(SslVerifyMode::NONE),

@@ -28,6 +28,22 @@ const UNSUPPORTED: [(&str, &[&str]); 5] = [
     ("PGSSLCERTMODE", &["disable", "allow"]),
 ];
 
+/// Options that ask for what is done anyway, with these values.
+const IDLE: [(&str, &[&str]); 6] = [
+    ("client_encoding", &["UTF8", "UTF-8", "auto"]),
+    ("gssdelegation", &["0"]),
+    ("gssencmode", &["disable", "prefer"]),
+    ("sslcertmode", &["disable", "allow"]),
+    ("sslcompression", &["0"]),
+    ("sslsni", &["1"]),
+];
+
+/// libpq's other options that the library lacks. To name one of these cannot show a part of a password.
+const LACKING: &str = "fallback_application_name gsslib krbsrvname max_protocol_version \
+    min_protocol_version oauth_client_id oauth_client_secret oauth_issuer oauth_scope passfile replication \
+    require_auth requirepeer requiressl scram_client_key scram_server_key service sslcert sslcrldir sslkey \
+    sslkeylogfile sslpassword";
+
 /// Gives the value of an environment variable.
 pub type Environment<'a> = &'a dyn Fn(&str) -> Option<String>;
 
@@ -69,7 +85,32 @@ impl<'a> Url<'a> {
     }
 
     /// The address, with the options that were not taken.
-    pub fn into_config(self) -> Result<Config> {
+    pub fn into_config(mut self) -> Result<Config> {
+        for (option, values) in IDLE {
+            let is_idle = |value: String| values.iter().any(|it| it.eq_ignore_ascii_case(&value));
+            ensure!(
+                self.take(option).is_none_or(is_idle),
+                "{option} can only be {}",
+                values.join(" or ")
+            );
+        }
+        for option in LACKING.split(' ') {
+            ensure!(
+                self.take(option).is_none(),
+                "the option {option} is not supported; leave it out"
+            );
+        }
+        // The library has other words for these.
+        if let Some(count) = self.take("keepalives_count") {
+            self.options.insert("keepalives_retries".into(), count);
+        }
+        if let Some(kind) = self.options.get_mut("target_session_attrs") {
+            *kind = kind.replace("primary", "read-write");
+            ensure!(
+                ["any", "read-write", "read-only"].contains(&&**kind),
+                "target_session_attrs can only be any, primary, read-write or read-only"
+            );
+        }
         let encode = |text| utf8_percent_encode(text, NON_ALPHANUMERIC);
         let options = self.options.iter().map(|it| format!("{}={}", encode(it.0), encode(it.1)));
         let url = format!("{}?{}", self.address, Vec::from_iter(options).join("&"));

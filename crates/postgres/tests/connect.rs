@@ -118,6 +118,35 @@ fn both_kinds_of_connection_log_in_with_each_kind_of_password() {
 }
 
 #[test]
+fn both_kinds_of_connection_do_without_tls_only_where_psql_does() {
+    let server = Postgres::start();
+    let mut client = server.client();
+    let rules: String = client.query_one("SHOW hba_file", &[]).unwrap().get(0);
+    fs::write(rules, "hostnossl all all all scram-sha-256\n").unwrap();
+    client.batch_execute("SELECT pg_reload_conf()").unwrap();
+    let url = |mode| format!("{}?sslmode={mode}", server.url());
+    eventually(|| is_encrypted(&url("require")).is_err());
+    for (mode, connects) in [("allow", true), ("prefer", true), ("require", false)] {
+        assert_eq!(outcomes(&url(mode), &BTreeMap::new()), [connects; 3], "{mode}");
+    }
+}
+
+#[test]
+fn an_option_of_psql_is_taken_or_refused_by_name() {
+    let server = Postgres::start();
+    let url = |option| format!("{}?{option}", server.url());
+    let taken =
+        "gssencmode=disable&keepalives_count=3&client_encoding=utf8&target_session_attrs=primary";
+    assert_eq!(outcomes(&url(taken), &BTreeMap::new()), [true; 3]);
+    for option in
+        ["gssencmode=require", "sslkey=a", "target_session_attrs=standby", "sslnegotiation=direct"]
+    {
+        let refusal = Database::from_url(&url(option)).err().expect(option).to_string();
+        assert!(refusal.contains(option.split('=').next().unwrap()), "{refusal}");
+    }
+}
+
+#[test]
 fn a_killed_server_is_worth_waiting_for_and_a_wrong_password_is_not() {
     let mut server = Postgres::start();
     let mut client = Database::from_url(&server.url()).unwrap().connect().unwrap();

@@ -29,6 +29,7 @@ enum Need {
     TargetOnDisk,
     VarTmpOnDisk,
     NamespacesAndLoopDevices,
+    Postgresql18,
 }
 
 const POSTGRESQL: Need = Need::Programs(&[("pg_ctlcluster", "postgresql")]);
@@ -71,6 +72,7 @@ const NEEDS: &[(Tests, Need)] = &[
     (tests(LAB, &["phone::"]), Need::VarTmpOnDisk),
     (tests(TIMED, &["load::behind_nginx"]), Need::Programs(&[("/usr/sbin/nginx", "nginx")])),
     (tests(TIMED, &[]), Need::TargetOnDisk),
+    (tests(FAULT_CASES, faults::POSTGRESQL_18_CASES), Need::Postgresql18),
     (tests(FAULT_CASES, &[]), Need::NamespacesAndLoopDevices),
     (tests(FAULT_CASES, &[]), Need::Programs(faults::PROGRAMS)),
 ];
@@ -99,6 +101,8 @@ impl Need {
                     shell::succeeds(Command::new("python3").args(["-c", "import ensurepip"]));
                 (!works).then(|| Lack::Packages(vec!["python3-venv"]))
             }
+            Self::Postgresql18 => (!faults::can_have_postgresql_18())
+                .then(|| Lack::Other("they need micromamba, to install PostgreSQL 18".into())),
             Self::TargetOnDisk => lack_of_disk(&shell::target()?.join("tmp"))?,
             Self::VarTmpOnDisk => lack_of_disk(Path::new("/var/tmp"))?,
             Self::NamespacesAndLoopDevices => {

@@ -13,7 +13,10 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use driftwood::App;
 use driftwood_client::{Client, Error, api::ErrorCode};
-use driftwood_edge::cluster::{Addresses, ClusterFolder};
+use driftwood_edge::{
+    cluster::{Addresses, ClusterFolder},
+    signals,
+};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
@@ -55,7 +58,7 @@ pub fn run(options: &Options) -> Result<()> {
     let file = options.app.canonicalize()?;
     let (folder, _lock) = open_folder(&std::path::absolute(&options.cluster)?, options.edges)?;
     let (interrupt, interrupts) = mpsc::sync_channel(1);
-    ctrlc::set_handler(move || _ = interrupt.try_send(()))?;
+    signals::on(signals::STOP_OR_HANGUP, move |_| _ = interrupt.try_send(()))?;
 
     // An edge with an empty disk joins only if its file has been applied. So edges are started with
     // a copy of the last such file, which nobody edits.

@@ -2,13 +2,23 @@
 //!
 //! A file of CSV would have to be written again in full for each round, and could not change together
 //! with the marks.
+//!
+//! Invariant: a commit succeeds only if a fresh open would find it, and any end but a kill leaves all
+//! commits in the database's one file.
 
-use std::{collections::BTreeMap, fmt, fs, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    fmt, fs,
+    path::PathBuf,
+    sync::{Mutex, MutexGuard, PoisonError},
+};
 
 use anyhow::{Result, ensure};
 use driftwood_client::api::value_to_json;
+use driftwood_edge::signals;
 use driftwood_flow::{Key, Relation, Type, Value};
 use driftwood_protocol::export::WriterKey;
+use driftwood_store::InPlace;
 use rusqlite::{
     Connection, ErrorCode, OptionalExtension, TransactionBehavior, params_from_iter,
     types::Value as Sqlite,
@@ -30,9 +40,16 @@ const SETUP: &str = "
     CREATE TABLE IF NOT EXISTS driftwood_export_marks (
         writer BLOB PRIMARY KEY, mark BLOB NOT NULL) WITHOUT ROWID;";
 
+/// The process has one destination. The handler of signals closes it between two transactions.
+static OPEN: Mutex<Option<Open>> = Mutex::new(None);
+
 pub struct Folder {
     path: PathBuf,
-    connection: Option<Connection>,
+}
+
+struct Open {
+    connection: Connection,
+    files: InPlace,
 }
 
 impl Folder {
@@ -43,16 +60,43 @@ impl Folder {
             !may_be_an_address(name) || path.join(FILE).exists(),
             "--to takes a postgres:// URL, or a folder. If this is a folder, write ./ before it"
         );
-        Ok(Self { path, connection: None })
+        signals::on(signals::STOP, |signal| {
+            let _closed = close();
+            signals::end_by(signal)
+        })?;
+        Ok(Self { path })
     }
 
-    fn open(&self) -> Result<Connection> {
+    fn open(&self) -> Result<Open> {
         fs::create_dir_all(&self.path)?;
-        let connection = Connection::open(self.path.join(FILE))?;
+        let file = self.path.join(FILE);
+        let connection = Connection::open(&file)?;
         connection.execute_batch(SETUP)?;
         connection.execute_batch(history::CREATE_TABLE)?;
-        Ok(connection)
+        Ok(Open { connection, files: InPlace::database(&file)? })
     }
+}
+
+impl Drop for Folder {
+    fn drop(&mut self) {
+        drop(close());
+    }
+}
+
+/// Moves the log into the database's file. SQLite does that by itself only if no other program has it open.
+fn close() -> MutexGuard<'static, Option<Open>> {
+    let mut open = OPEN.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some(Open { connection, .. }) = open.take() {
+        // It gives the pages that the log has, and how many of those the file now has.
+        let is_whole = |row: &rusqlite::Row| {
+            let pages: i64 = row.get(1)?;
+            Ok(pages >= 0 && pages == row.get::<_, i64>(2)?)
+        };
+        if connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], is_whole) != Ok(true) {
+            eprintln!("The last commits are only in {FILE}-wal. Keep that file with {FILE}.");
+        }
+    }
+    open
 }
 
 /// As are `host=db password=…`, `jdbc:postgresql:ads` and `me@db/ads`, and a variable that is not set.
@@ -63,13 +107,17 @@ fn may_be_an_address(name: &str) -> bool {
 
 impl Database for Folder {
     fn transact(&mut self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
-        let mut connection = self.connection.take().map_or_else(|| self.open(), Ok)?;
+        let mut open = OPEN.lock().unwrap_or_else(PoisonError::into_inner);
+        let Open { connection, files } = match &mut *open {
+            Some(open) => open,
+            closed => closed.insert(self.open()?),
+        };
+        files.check()?;
         let mut transaction =
             connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         work(&mut transaction)?;
         transaction.commit()?;
-        self.connection = Some(connection);
-        Ok(())
+        Ok(files.check()?)
     }
 
     fn is_transient(&self, error: &anyhow::Error) -> bool {
@@ -95,6 +143,12 @@ impl Transaction for rusqlite::Transaction<'_> {
     fn set_state(&mut self, state: &str) -> Result<()> {
         let replace = "REPLACE INTO driftwood_export VALUES (1, ?, datetime())";
         Ok(self.execute(replace, [state]).map(drop)?)
+    }
+
+    fn has_other_object(&mut self, name: &str) -> Result<bool> {
+        let query = "SELECT EXISTS (
+            SELECT 1 FROM sqlite_schema WHERE type IN ('index', 'view') AND name = ? COLLATE NOCASE)";
+        Ok(self.query_row(query, [name], |row| row.get(0))?)
     }
 
     fn prepare_table(&mut self, tally: &Relation) -> Result<bool> {

@@ -18,12 +18,15 @@ use super::{
 /// Edges drop what is committed, so a commit must be on the disks of the server and of its synchronous
 /// standbys, whatever the default is. Exporters take turns by the lock, whose number spells "driftwoo".
 /// The timeout frees it if its holder is paused. At a stricter isolation level, reads would be from before
-/// the lock was granted. Only a warning tells that a commit has not waited for the standbys.
+/// the lock was granted. A round that outlasts `transaction_timeout` would do so at every try. Only a warning
+/// tells that a commit has not waited for the standbys.
 const BEGINNING: &str = "
     BEGIN ISOLATION LEVEL READ COMMITTED;
     SET LOCAL client_min_messages = warning;
     SELECT set_config('synchronous_commit', 'on', true)
         WHERE current_setting('synchronous_commit') <> 'remote_apply';
+    SELECT set_config('transaction_timeout', '0', true)
+        WHERE current_setting('transaction_timeout', true) <> '0';
     SET LOCAL idle_in_transaction_session_timeout = '60s';
     SELECT pg_advisory_xact_lock(7237963439898390383);";
 
@@ -77,7 +80,7 @@ impl Database for Postgresql {
     fn transact(&mut self, work: &mut dyn FnMut(&mut dyn Transaction) -> Result<()>) -> Result<()> {
         match self.attempt("", work) {
             // A deferred constraint refuses the whole commit. Checked at once, it shows which rows it means.
-            Err(error) if refused::as_refusal(&error).is_some() => {
+            Err(error) if refused::may_be_refusal(&error) => {
                 self.attempt("SET CONSTRAINTS ALL IMMEDIATE", work)
             }
             outcome => outcome,
@@ -129,6 +132,17 @@ impl Transaction for Connection {
         let upsert = "INSERT INTO driftwood_export (state, committed_at) VALUES ($1, now())
             ON CONFLICT (one) DO UPDATE SET state = $1, committed_at = now()";
         self.execute(upsert, &[&state]).map(drop)
+    }
+
+    fn has_other_object(&mut self, name: &str) -> Result<bool> {
+        // A table brings a type of its name. Only the array types that PostgreSQL made give way to that.
+        let query = "SELECT EXISTS (
+            SELECT FROM pg_namespace n WHERE nspname = current_schema() AND (
+                EXISTS (SELECT FROM pg_class WHERE relnamespace = n.oid AND relname = $1
+                    AND relkind NOT IN ('r', 'p', 'v', 'f'))
+                OR EXISTS (SELECT FROM pg_type t WHERE typnamespace = n.oid AND typname = $1 AND typrelid = 0
+                    AND NOT EXISTS (SELECT FROM pg_type e WHERE e.oid = t.typelem AND e.typarray = t.oid))))";
+        Ok(self.query_one(query, &[&name])?.try_get(0)?)
     }
 
     fn prepare_table(&mut self, tally: &Relation) -> Result<bool> {

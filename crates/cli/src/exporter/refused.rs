@@ -5,8 +5,8 @@
 
 use anyhow::Result;
 use driftwood_flow::Relation;
-use driftwood_postgres::Connection;
-use postgres::{error::DbError, types::ToSql};
+use driftwood_postgres::{Connection, TRANSIENT_STATES};
+use postgres::types::ToSql;
 
 use super::sql;
 
@@ -20,9 +20,6 @@ pub const CREATE_TABLE: &str = "CREATE TABLE driftwood_export_refused (
 pub const RETRIED_AT_ONCE: u64 = 200;
 /// How many rows the server sifts in one statement. It finds an array's element by walking to it.
 const SIFTED_AT_ONCE: usize = 1000;
-/// The SQLSTATEs that one row can cause: a bad value, a constraint, a view's check, a limit, or a trigger.
-/// The first is for a key that comes twice in one statement, as among rows that are tried again.
-const ROW_STATES: [&str; 6] = ["21", "22", "23", "44", "54", "P0"];
 
 /// A row's values, as PostgreSQL reads them.
 pub type Cells = Vec<String>;
@@ -32,14 +29,19 @@ pub fn merge_or_keep(database: &mut Connection, tally: &Relation, rows: &[Cells]
     let arrays = (1..).zip(&tally.columns).map(|(n, it)| format!("${n}::text[]::{}[]", it.ty));
     let source = format!("SELECT * FROM unnest({})", sql::list(arrays));
     let upsert = database.prepare(&sql::upsert(tally, &source))?;
-    let column = |at: usize| Vec::from_iter(rows.iter().map(|row| row.get(at)));
-    let columns = Vec::from_iter((0..tally.columns.len()).map(column));
-    let columns = Vec::from_iter(columns.iter().map(|it| it as &(dyn ToSql + Sync)));
+    let merge = |database: &mut Connection, rows: &[Cells]| {
+        let column = |at: usize| Vec::from_iter(rows.iter().map(|row| row.get(at)));
+        let columns = Vec::from_iter((0..tally.columns.len()).map(column));
+        let columns = Vec::from_iter(columns.iter().map(|it| it as &(dyn ToSql + Sync)));
+        database.execute(&upsert, &columns)
+    };
     database.batch_execute("SAVEPOINT merging")?;
-    match database.execute(&upsert, &columns) {
+    match merge(database, rows) {
         Ok(_) => database.batch_execute("RELEASE merging"),
-        Err(error) if as_refusal(&error).is_some() => {
+        Err(error) if may_be_refusal(&error) => {
             database.batch_execute("ROLLBACK TO merging; RELEASE merging")?;
+            // What fails without any row, as for want of a grant, is no row's fault.
+            merge(database, &[])?;
             // Sifting is thousands of statements in one. If cancelled, it would be so at every try.
             database.batch_execute("SET LOCAL statement_timeout = 0")?;
             rows.chunks(SIFTED_AT_ONCE).try_for_each(|it| database.batch_execute(&sift(tally, it)?))
@@ -66,10 +68,12 @@ pub fn count(database: &mut Connection) -> Result<u64> {
     Ok(row.try_get::<_, i64>(0)?.cast_unsigned())
 }
 
-/// PostgreSQL's error, if one row can have caused it.
-pub fn as_refusal(error: &anyhow::Error) -> Option<&DbError> {
+/// Whether one row can have caused `error`. A trigger may raise any SQLSTATE, even one that would pass.
+pub fn may_be_refusal(error: &anyhow::Error) -> bool {
     let refusal = error.downcast_ref().and_then(postgres::Error::as_db_error);
-    refusal.filter(|it| ROW_STATES.iter().any(|class| it.code().code().starts_with(class)))
+    refusal.is_some_and(|it| {
+        it.routine() == Some("exec_stmt_raise") || !driftwood_postgres::is_transient(error)
+    })
 }
 
 /// A statement that merges `rows`, and sets aside those that fail, which it finds by halving.
@@ -86,18 +90,23 @@ fn sift(tally: &Relation, rows: &[Cells]) -> Result<String> {
     let values = (1..).zip(&tally.columns).map(|(at, it)| format!("{}::{}", cell("n", at), it.ty));
     let source = format!("SELECT {} FROM generate_series(low, ends[1]) n", sql::list(values));
     let (upsert, json, name) = (sql::upsert(tally, &source), cell("low", width + 1), &tally.name);
-    let refusal = ROW_STATES.map(|class| format!("SQLSTATE '{class}000'")).join(" OR ");
+    let transient = TRANSIENT_STATES.join("|");
     Ok(format!(
         "DO $$ #variable_conflict use_column
         DECLARE
             lines text[] := '{{{lines}}}';
             low int := 1;
+            origin text;
             ends int[] := ARRAY[array_length(lines, 1)];
             kept bigint := (SELECT coalesce(max(number), 0) FROM {TABLE} WHERE tally = '{name}');
         BEGIN WHILE low <= ends[1] LOOP
             BEGIN
                 {upsert};
-            EXCEPTION WHEN {refusal} THEN
+            EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
+                GET STACKED DIAGNOSTICS origin = PG_EXCEPTION_CONTEXT;
+                IF SQLSTATE ~ '^({transient})' AND split_part(origin, chr(10), 1) !~ 'RAISE' THEN
+                    RAISE;
+                END IF;
                 IF low < ends[1] THEN
                     ends := (low + ends[1]) / 2 || ends;
                     CONTINUE;

@@ -31,6 +31,8 @@ pub trait Transaction {
     /// The [`State`], as JSON.
     fn state(&mut self) -> Result<Option<String>>;
     fn set_state(&mut self, state: &str) -> Result<()>;
+    /// Whether something that can take no rows, such as an index, keeps a table from having this name.
+    fn has_other_object(&mut self, name: &str) -> Result<bool>;
     /// Creates the tally's table unless it exists, and says whether it is empty.
     fn prepare_table(&mut self, tally: &Relation) -> Result<bool>;
     fn marks(&mut self, writers: &[&[u8]]) -> Result<BTreeMap<WriterKey, Vec<u8>>>;
@@ -65,7 +67,9 @@ impl State {
             return Ok(tally);
         }
         // Files that were applied apart may give two tallies one name, and SQLite ignores case.
-        if self.tables.values().any(|name| name.eq_ignore_ascii_case(&tally.name)) {
+        if self.tables.values().any(|name| name.eq_ignore_ascii_case(&tally.name))
+            || transaction.has_other_object(&tally.name)?
+        {
             tally.name = format!("{:.54}_{:08x}", tally.name, id.0);
         }
         ensure!(

@@ -7,12 +7,11 @@ use std::{
 };
 
 use driftwood_protocol::Stage;
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::{
     Layer, filter::Targets, fmt, layer::SubscriberExt, util::SubscriberInitExt,
 };
 
-use crate::{ServeError, ServeOptions, Server, cluster::OPERATOR_ROLE};
+use crate::{ServeError, ServeOptions, Server, cluster::OPERATOR_ROLE, signals};
 
 /// For 4,096 clients, at most 1,536 packs and as many that readers linger on, and the links.
 const FILES_NEEDED: u64 = 8192;
@@ -37,20 +36,14 @@ pub fn serve(options: &ServeOptions) -> Result<(), ServeError> {
             io::copy(&mut io::stdin(), &mut io::sink())
         })?;
     }
-    server.threads.first().block_on(async {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
-        if options.cluster.is_none() {
-            // An edge serves on whether or not anyone reads its output.
-            drop(io::stdout().write_all(how_to_connect(&server).as_bytes()));
-        }
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-            () = stopping.cancelled() => {}
-        }
-        io::Result::Ok(())
-    })?;
+    let signalled = stopping.child_token();
+    let signal = signalled.clone();
+    signals::on(signals::STOP, move |_| signal.cancel())?;
+    if options.cluster.is_none() {
+        // An edge serves on whether or not anyone reads its output.
+        drop(io::stdout().write_all(how_to_connect(&server).as_bytes()));
+    }
+    server.threads.first().block_on(signalled.cancelled());
     tracing::info!("stopping");
     let was_asked = server.service.was_asked_to_stop.load(Relaxed);
     // `cluster retire` ends by asking the edge to stop, and then it must stay stopped.

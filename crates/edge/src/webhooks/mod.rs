@@ -232,7 +232,8 @@ impl Hook {
         work: impl FnOnce(&mut Queue) -> Result<T, QueueError> + Send + 'static,
     ) -> Result<T, QueueError> {
         let queue = self.queue.clone();
-        spawn_blocking(move || work(lock(&queue).as_mut().ok_or(QueueError::Closed)?)).await?
+        spawn_blocking(move || lock(&queue).as_mut().ok_or(QueueError::Closed)?.durably(work))
+            .await?
     }
 
     async fn open_queue(&self, folder: &Path) -> Result<(), QueueError> {

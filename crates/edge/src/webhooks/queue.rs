@@ -6,6 +6,7 @@
 
 use std::{fs, io, path::Path};
 
+use driftwood_store::{InPlace, StoreError};
 use driftwood_wire::edge::WebhookOffer;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
 
@@ -41,6 +42,7 @@ const SCHEMA: &str = "
 
 pub(super) struct Queue {
     database: Connection,
+    files: InPlace,
     webhook: u64,
     /// Another after each opening, since the file may have been lost or put back meanwhile. Never 0.
     pub run: u64,
@@ -52,6 +54,8 @@ pub(super) enum QueueError {
     Database(#[from] rusqlite::Error),
     #[error("its queue cannot be made: {0}")]
     Folder(#[from] io::Error),
+    #[error("its queue is no longer in its folder")]
+    Moved(#[from] StoreError),
     #[error("its queue has a damaged event")]
     Damaged,
     #[error("its queue is not open")]
@@ -90,9 +94,18 @@ impl Queue {
         for parent in folder.ancestors().skip(1).take(2) {
             fs::File::open(parent)?.sync_all()?;
         }
-        let database = Connection::open(folder.join("queue.sqlite"))?;
+        let file = folder.join("queue.sqlite");
+        let database = Connection::open(&file)?;
         database.execute_batch(SCHEMA)?;
-        Ok(Self { database, webhook, run: rand::random_range(1..u64::MAX) })
+        let files = InPlace::database(&file)?;
+        Ok(Self { database, files, webhook, run: rand::random_range(1..u64::MAX) })
+    }
+
+    /// Runs `work`, and fails unless a fresh open would find what that has read or written.
+    pub fn durably<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let outcome = work(self);
+        self.files.check()?;
+        outcome
     }
 
     /// Records rows that are in the view. Says whether there was room for all that are new.
@@ -281,7 +294,7 @@ impl QueueError {
             }
             // What is left are values that do not have their columns' types.
             Self::Database(_) | Self::Damaged => true,
-            Self::Folder(_) | Self::Closed | Self::Stopping(_) => false,
+            Self::Folder(_) | Self::Moved(_) | Self::Closed | Self::Stopping(_) => false,
         }
     }
 }
@@ -355,6 +368,15 @@ mod tests {
             assert!(bodies(&queue).is_empty());
             assert_eq!(queue.merge(waiting.clone(), 0).unwrap(), delivered.delivered);
         }
+    }
+
+    #[test]
+    fn nothing_is_recorded_in_a_queue_whose_folder_is_gone() {
+        let (data, mut queue) = queue();
+        assert!(queue.durably(|it| it.enter(once(event("a")), 0)).unwrap());
+        fs::remove_dir_all(data.path().join("webhooks")).unwrap();
+        let outcome = queue.durably(|it| it.enter(once(event("b")), 0));
+        assert!(matches!(outcome, Err(QueueError::Moved(_))));
     }
 
     #[test]

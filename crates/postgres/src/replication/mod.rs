@@ -16,6 +16,7 @@ use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, WriteHalf},
     time::timeout,
 };
+use tokio_postgres::Config;
 
 use self::socket::Socket;
 use crate::{CONNECT_TIMEOUT, Database, is_transient_io, is_transient_state, tls};
@@ -65,16 +66,32 @@ type Result<T> = std::result::Result<T, ReplicationError>;
 impl Replication {
     /// Connects, and logs in.
     pub async fn open(database: &Database) -> Result<Self> {
-        let opening = async {
-            let (socket, certificate_hash) = socket::open(database).await?;
-            let (reader, writer) = tokio::io::split(socket);
-            let incoming = Incoming::new(reader);
-            let mut connection = Self { incoming, outgoing: Outgoing(writer) };
-            connection.log_in(&database.config, certificate_hash).await?;
-            connection.await_ready().await.map(|()| connection)
-        };
-        let limit = database.config.get_connect_timeout().unwrap_or(&CONNECT_TIMEOUT);
-        timeout(*limit, opening).await.map_err(io::Error::from)?
+        let open = |config| Self::open_any(database, config);
+        database.log_in(open, ReplicationError::state).await
+    }
+
+    /// As the library does, it tries each of the host's addresses, each with a timeout of its own.
+    async fn open_any(database: &Database, config: Config) -> Result<Self> {
+        let limit = *config.get_connect_timeout().unwrap_or(&CONNECT_TIMEOUT);
+        let mut outcome = Err(io::Error::from(io::ErrorKind::NotFound).into());
+        for address in
+            timeout(limit, socket::addresses(database)).await.map_err(io::Error::from)??
+        {
+            let opening = async {
+                let (socket, certificate_hash) = socket::open(database, &config, address).await?;
+                let (reader, writer) = tokio::io::split(socket);
+                let incoming = Incoming::new(reader);
+                let mut connection = Self { incoming, outgoing: Outgoing(writer) };
+                connection.log_in(&config, certificate_hash).await?;
+                connection.await_ready().await.map(|()| connection)
+            };
+            outcome =
+                timeout(limit, opening).await.unwrap_or_else(|it| Err(io::Error::from(it).into()));
+            if outcome.is_ok() {
+                break;
+            }
+        }
+        outcome
     }
 
     /// Runs commands, and drops their rows.
@@ -172,6 +189,10 @@ fn field(error: &ErrorResponseBody, kind: u8) -> io::Result<String> {
 }
 
 impl ReplicationError {
+    fn state(&self) -> Option<&str> {
+        if let Self::Server { state, .. } = self { Some(state) } else { None }
+    }
+
     /// As [`is_transient`](crate::is_transient) for an ordinary connection.
     pub fn is_transient(&self) -> bool {
         match self {

@@ -1,6 +1,6 @@
 //! The socket under a replication connection, with TLS as `sslmode` asks.
 
-use std::{io, pin::Pin};
+use std::{io, net::SocketAddr, path::PathBuf, pin::Pin};
 
 use bytes::BytesMut;
 use openssl::{hash::MessageDigest, nid::Nid, x509::X509};
@@ -9,9 +9,10 @@ use postgres_protocol::message::frontend;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpStream, lookup_host},
 };
 use tokio_openssl::SslStream;
+use tokio_postgres::{Config, config::SslNegotiation};
 
 use super::{ReplicationError, Result};
 use crate::{Database, KEEPALIVE_GAP};
@@ -20,26 +21,45 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
-/// With TLS it also gives the hash of the server's certificate, to which a login can be bound.
-pub async fn open(database: &Database) -> Result<(Box<dyn Socket>, Option<Vec<u8>>)> {
+/// A place where the server may listen.
+pub enum Address {
+    Tcp(SocketAddr),
+    #[cfg(unix)]
+    Unix(PathBuf),
+}
+
+pub async fn addresses(database: &Database) -> io::Result<Vec<Address>> {
     let (config, port) = (&database.config, database.port());
-    let name = match &config.get_hosts()[0] {
-        Host::Tcp(name) => name,
+    Ok(match (config.get_hostaddrs(), &config.get_hosts()[0]) {
+        (&[address, ..], _) => vec![Address::Tcp((address, port).into())],
+        ([], Host::Tcp(name)) => lookup_host((&**name, port)).await?.map(Address::Tcp).collect(),
         #[cfg(unix)]
-        Host::Unix(folder) => {
-            let path = folder.join(format!(".s.PGSQL.{port}"));
+        ([], Host::Unix(folder)) => vec![Address::Unix(folder.join(format!(".s.PGSQL.{port}")))],
+    })
+}
+
+/// With TLS it also gives the hash of the server's certificate, to which a login can be bound.
+pub async fn open(
+    database: &Database,
+    config: &Config,
+    address: Address,
+) -> Result<(Box<dyn Socket>, Option<Vec<u8>>)> {
+    let mut socket = match address {
+        Address::Tcp(address) => TcpStream::connect(address).await?,
+        #[cfg(unix)]
+        Address::Unix(path) => {
             return Ok((Box::new(tokio::net::UnixStream::connect(path).await?), None));
         }
     };
-    let address = config.get_hostaddrs().first().map_or_else(|| name.clone(), ToString::to_string);
-    let mut socket = TcpStream::connect((address, port)).await?;
     socket.set_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_GAP).with_interval(KEEPALIVE_GAP);
     SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
-    if !agree_on_tls(&mut socket, config.get_ssl_mode()).await? {
+    let is_direct = config.get_ssl_negotiation() == SslNegotiation::Direct;
+    if !is_direct && !agree_on_tls(&mut socket, config.get_ssl_mode()).await? {
         return Ok((Box::new(socket), None));
     }
-    let secured = database.tls.session(name).and_then(|session| SslStream::new(session, socket));
+    let secured =
+        database.tls.session(&database.host()).and_then(|session| SslStream::new(session, socket));
     let mut socket = secured.map_err(io::Error::from)?;
     let handshake = Pin::new(&mut socket).connect().await;
     handshake.map_err(|error| ReplicationError::Tls(error, socket.ssl().verify_result()))?;

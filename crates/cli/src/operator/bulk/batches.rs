@@ -21,6 +21,7 @@ use driftwood_client::{
     Client, Error,
     api::{Durability, ErrorCode, Operation, RelationKind, WriteReply},
 };
+use driftwood_edge::signals;
 use indicatif::ProgressBar;
 
 use super::input::Line;
@@ -134,7 +135,7 @@ fn ordered_variables(client: &mut Client) -> Result<BTreeSet<String>, Error> {
 /// handler ends the process itself, since the main thread may be waiting for input.
 fn stop_between_batches(skip: usize, progress: ProgressBar) -> Result<()> {
     *LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner) = Some(skip);
-    Ok(ctrlc::set_handler(move || {
+    Ok(signals::on(signals::STOP_OR_HANGUP, move |_| {
         IS_INTERRUPTED.store(true, Relaxed);
         progress.set_message("Settling the open batch");
         let noted = LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner);
