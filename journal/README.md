@@ -74,6 +74,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [fetching-packs](fetching-packs.md): a device between a cache, an edge and a link that drops
 
 **Checks, and the bugs that they found**
+- [connectors-that-guessed](connectors-that-guessed.md): where the exporter, the follower and webhooks lost data in silence, and what is left
 - [bugs](bugs/README.md): one file for each bug of the last round, what the fixes cost, and the last runs
 - [checking-flow](checking-flow.md), [checking-replies](checking-replies.md), [large-loads](large-loads.md), [a-cheaper-load-tool](a-cheaper-load-tool.md), [simulation](simulation.md), [seeds-to-scripts](seeds-to-scripts.md), [excuses](excuses.md), [judging-the-guarantee](judging-the-guarantee.md), [stricter-judges](stricter-judges.md), [model-checking](model-checking.md)
 - [slow-links](slow-links.md): playing a phone's link, and what that showed

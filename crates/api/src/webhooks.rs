@@ -47,10 +47,13 @@ pub struct WebhookStatus {
     pub last_failure: Option<String>,
     /// Why this edge cannot record new events, if that is so.
     pub blocked_by: Option<String>,
+    /// When this edge had no room, and missed any row that came and went.
+    #[serde(default)]
+    pub gap: Option<String>,
     /// The edges whose whole queue this one has copied.
     #[serde(default)]
     pub copied_from: Option<Vec<u16>>,
-    /// The edges that have given a receipt for each event that has waited here for two seconds.
+    /// The edges that have given a receipt for each event that waited here when this was asked for.
     #[serde(default)]
     pub copied_to: Option<Vec<u16>>,
 }
@@ -91,7 +94,16 @@ pub(super) fn note(survey: &ClusterStatus) -> Option<String> {
         (&it.id, std::cmp::Reverse(gravity))
     });
     worst.dedup_by_key(|it| &it.id);
-    let lines = Vec::from_iter(worst.into_iter().map(describe));
+    let mut lines = Vec::from_iter(worst.into_iter().map(describe));
+    let gap = |edge: &EdgeStatus, WebhookStatus { id, view, gap, .. }: &WebhookStatus| {
+        let (seat, when) = (edge.edge, gap.as_ref()?);
+        Some(format!(
+            "Webhook {id} on {view} had no room at edge {seat} {when}. A row that came and went then may not be posted."
+        ))
+    };
+    for edge in survey.edges.iter().flat_map(|edge| &edge.status) {
+        lines.extend(edge.webhooks.iter().filter_map(|it| gap(edge, it)));
+    }
     (!lines.is_empty()).then(|| lines.join("\n"))
 }
 

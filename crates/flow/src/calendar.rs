@@ -66,8 +66,12 @@ impl Relation {
     }
 
     pub(crate) fn uses_days(&self) -> bool {
-        self.is_partitioned()
-            || matches!(&self.definition, Definition::View(it) if it.reads_today())
+        self.is_partitioned() || self.reads_today()
+    }
+
+    /// Whether it is a view whose rows depend on its reader's own date.
+    pub fn reads_today(&self) -> bool {
+        matches!(&self.definition, Definition::View(it) if it.reads_today())
     }
 }
 

@@ -138,6 +138,7 @@ impl Service {
         let core = self.inbox.read(|committed| {
             Ok((committed.status(), progress(committed.replica()), committed.disk_failure.cloned()))
         });
+        let webhooks = self.webhooks.status().await;
         let (core, progress, disk_failure): (Status, _, _) = core.await?;
         let seats = |edges: &[EdgeId]| edges.iter().map(|edge| edge.0).collect();
         let links = |answers| {
@@ -201,7 +202,7 @@ impl Service {
                 bytes: core.export.bytes,
                 waited_s: core.export.waited_ms / 1000,
             },
-            webhooks: self.webhooks.status(),
+            webhooks,
             progress,
             syncs: self.metrics.answered("/v1/device/sync"),
             devices_by_sdk: self.metrics.sdks.by_label(),

@@ -24,11 +24,11 @@ use std::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use driftwood_protocol::{Charter, EdgeId, Election, Webhook};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use queue::{Queue, QueueError};
 use tokio::{
     task::{JoinHandle, spawn_blocking},
@@ -42,6 +42,9 @@ use crate::{api::WebhookStatus, http::Service};
 const PAUSE: Duration = Duration::from_secs(1);
 /// How often a queue is asked for work, while it has none.
 const POLL: Duration = Duration::from_millis(200);
+
+/// How long a status waits for the queue, and then for the receipts that are under way.
+const STATUS_WAIT: Duration = Duration::from_millis(700);
 
 /// The webhooks for which this edge has a queue, by id.
 pub(crate) struct Hooks {
@@ -64,7 +67,8 @@ struct Hook {
     told: AtomicI64,
     /// For each other sender, the position up to which it has all of the queue.
     receipts: Mutex<BTreeMap<EdgeId, i64>>,
-    /// The position of the newest waiting event that the other senders have had time to copy.
+    /// The position of the newest waiting event that the other senders have had time to copy. One whose
+    /// receipt is short of that is not waited for.
     due: AtomicI64,
     /// The edges whose last offer completed the copy of their queue in this one.
     copied_from: Mutex<BTreeSet<EdgeId>>,
@@ -115,15 +119,10 @@ impl Hooks {
         Self { running: Mutex::default(), folder: data.join("webhooks") }
     }
 
-    pub fn status(&self) -> Vec<WebhookStatus> {
-        let status = |hook: &Arc<Hook>| {
-            let copied_from = Some(lock(&hook.copied_from).iter().map(|edge| edge.0).collect());
-            let has_all =
-                |(edge, &told): (&EdgeId, &i64)| (told >= hook.due.load(Relaxed)).then_some(edge.0);
-            let copied_to = Some(lock(&hook.receipts).iter().filter_map(has_all).collect());
-            WebhookStatus { copied_from, copied_to, ..lock(&hook.status).clone() }
-        };
-        lock(&self.running).values().map(status).collect()
+    /// It covers every event that was recorded before the call.
+    pub async fn status(&self) -> Vec<WebhookStatus> {
+        let hooks = Vec::from_iter(lock(&self.running).values().cloned());
+        join_all(hooks.iter().map(|hook| hook.status())).await
     }
 
     fn get(&self, id: u64) -> Option<Arc<Hook>> {
@@ -209,21 +208,41 @@ impl Hook {
     async fn keep_tidy(&self, is_sender: bool) -> Result<(), QueueError> {
         let mut earlier = None;
         loop {
-            let look =
-                |queue: &mut Queue| Ok((queue.tidy(now_s())?, queue.last_waiting()?.unwrap_or(0)));
-            let (backlog, newest) = self.with_queue(look).await?;
+            let newest = self.measure().await?;
             // That of the look before, or steady events would always have some copy under way.
             self.due.store(earlier.replace(newest).unwrap_or(newest), Relaxed);
-            {
-                let mut status = lock(&self.status);
-                (status.waiting, status.waited_s) = (backlog.events, backlog.waited_s);
-                status.last_failure.take_if(|_| backlog.events == 0);
-            }
-            if !is_sender && backlog.events == 0 {
+            if !is_sender && newest == 0 {
                 return Ok(());
             }
             sleep(PAUSE).await;
         }
+    }
+
+    /// Puts the queue's figures in the status. Gives the position of the newest event that waits, or 0.
+    async fn measure(&self) -> Result<i64, QueueError> {
+        let look = |it: &mut Queue| Ok((it.tidy(now_s())?, it.last_waiting()?, it.gap()?));
+        let (backlog, newest, gap) = self.with_queue(look).await?;
+        let mut status = lock(&self.status);
+        (status.waiting, status.waited_s) = (backlog.events, backlog.waited_s);
+        status.last_failure.take_if(|_| backlog.events == 0);
+        status.gap =
+            gap.map(|(first, last)| format!("between {} and {}", in_utc(first), in_utc(last)));
+        Ok(newest.unwrap_or(0))
+    }
+
+    async fn status(&self) -> WebhookStatus {
+        let newest = timeout(STATUS_WAIT, self.measure()).await.ok().and_then(Result::ok);
+        let under_way = self.due.load(Relaxed)..newest.unwrap_or(0);
+        let copying = async {
+            while lock(&self.receipts).values().any(|told| under_way.contains(told)) {
+                sleep(POLL / 10).await;
+            }
+        };
+        _ = timeout(STATUS_WAIT, copying).await;
+        let has_all = |(edge, &told): (&EdgeId, &i64)| (told >= newest?).then_some(edge.0);
+        let copied_to = Some(lock(&self.receipts).iter().filter_map(has_all).collect());
+        let copied_from = Some(lock(&self.copied_from).iter().map(|edge| edge.0).collect());
+        WebhookStatus { copied_from, copied_to, ..lock(&self.status).clone() }
     }
 
     /// Runs `work` off the network's threads, since it may wait for the disk.
@@ -273,6 +292,12 @@ impl Hook {
 /// Only ages and signatures use the clock. No event is dropped by it.
 fn now_s() -> i64 {
     jsonwebtoken::get_current_timestamp().cast_signed()
+}
+
+fn in_utc(unix_s: i64) -> humantime::Rfc3339Timestamp {
+    // Later years have no such form.
+    let unix_s = unix_s.clamp(0, 253_402_300_799).cast_unsigned();
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix_s))
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -6,6 +6,7 @@
 
 use std::{fs, io, path::Path};
 
+use driftwood_flow::Date;
 use driftwood_store::{InPlace, StoreError};
 use driftwood_wire::edge::WebhookOffer;
 use rusqlite::{Connection, ErrorCode, OptionalExtension, params};
@@ -21,6 +22,8 @@ const OFFER_BYTES: usize = 256 << 10;
 
 /// `position` rises with each change that other senders must hear of. `body` is null once the event is
 /// delivered. `since` is when it began to wait, or else when it was delivered or its row left.
+/// `held` has the events of rows that were shown on a `day` which the cluster has not agreed on. No other
+/// sender hears of those. `gap` has the first and last time at which rows could not be recorded.
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
@@ -38,6 +41,13 @@ const SCHEMA: &str = "
         BEGIN UPDATE waiting SET events = events + 1, bytes = bytes + octet_length(new.body); END;
     CREATE TRIGGER IF NOT EXISTS count_out AFTER DELETE ON events WHEN old.body IS NOT NULL
         BEGIN UPDATE waiting SET events = events - 1, bytes = bytes - octet_length(old.body); END;
+    CREATE TABLE IF NOT EXISTS held (
+        key TEXT NOT NULL UNIQUE, day INTEGER NOT NULL, is_in_view INTEGER NOT NULL, body TEXT NOT NULL);
+    CREATE TRIGGER IF NOT EXISTS hold_in AFTER INSERT ON held
+        BEGIN UPDATE waiting SET bytes = bytes + octet_length(new.body); END;
+    CREATE TRIGGER IF NOT EXISTS hold_out AFTER DELETE ON held
+        BEGIN UPDATE waiting SET bytes = bytes - octet_length(old.body); END;
+    CREATE TABLE IF NOT EXISTS gap (one INTEGER PRIMARY KEY, first INTEGER NOT NULL, last INTEGER NOT NULL);
     COMMIT;";
 
 pub(super) struct Queue {
@@ -114,7 +124,7 @@ impl Queue {
         for event in events {
             let sql = "UPDATE events SET is_in_view = TRUE WHERE key = ?";
             if transaction.prepare_cached(sql)?.execute([&event.key])? == 0 {
-                has_room &= waiting_bytes(&transaction)? < WAITING_BYTES_MAX;
+                has_room &= has_room_for_more(&transaction)?;
                 if has_room {
                     insert(&transaction, &event.key, Some(&event.body), true, now_s)?;
                 }
@@ -124,18 +134,69 @@ impl Queue {
         Ok(has_room)
     }
 
+    /// As [`enter`](Self::enter), for rows whose `day` may not have come. They wait for a [release](Self::release).
+    pub fn hold(&mut self, events: impl Iterator<Item = Event>, day: Date) -> Result<bool> {
+        let (transaction, mut has_room) = (self.database.transaction()?, true);
+        for Event { key, body } in events {
+            let show = |table| {
+                let sql = format!("UPDATE {table} SET is_in_view = TRUE WHERE key = ?");
+                transaction.prepare_cached(&sql)?.execute([&key])
+            };
+            if show("events")? + show("held")? == 0 {
+                has_room &= has_room_for_more(&transaction)?;
+                if has_room {
+                    let sql = "INSERT INTO held VALUES (?, ?, TRUE, ?)";
+                    transaction.prepare_cached(sql)?.execute(params![key, day.days(), body])?;
+                }
+            }
+        }
+        transaction.commit()?;
+        Ok(has_room)
+    }
+
+    /// Drops what is held for days after `day`, which a wrong clock has shown. Says whether there was any.
+    pub fn drop_held_after(&mut self, day: Date) -> Result<bool> {
+        Ok(self.database.execute("DELETE FROM held WHERE day > ?", [day.days()])? > 0)
+    }
+
+    /// Makes events of all that is held.
+    pub fn release(&mut self, now_s: i64) -> Result<()> {
+        let transaction = self.database.transaction()?;
+        let sql = "INSERT INTO events (key, body, is_in_view, since)
+            SELECT key, body, is_in_view, ? FROM held WHERE TRUE
+            ON CONFLICT (key) DO UPDATE SET is_in_view = excluded.is_in_view";
+        transaction.execute(sql, [now_s])?;
+        transaction.execute("DELETE FROM held", [])?;
+        Ok(transaction.commit()?)
+    }
+
+    /// Notes that a row which comes and goes now is missed.
+    pub fn note_gap(&mut self, now_s: i64) -> Result<()> {
+        let sql = "INSERT INTO gap VALUES (1, ?1, ?1) ON CONFLICT DO UPDATE SET last = ?1";
+        Ok(self.database.execute(sql, [now_s]).map(drop)?)
+    }
+
+    /// The first and the last time that was so noted.
+    pub fn gap(&self) -> Result<Option<(i64, i64)>> {
+        let mut select = self.database.prepare_cached("SELECT first, last FROM gap")?;
+        Ok(select.query_row([], |row| row.try_into()).optional()?)
+    }
+
     /// Notes that rows have left the view. Their events go on waiting.
     pub fn leave(&mut self, events: impl Iterator<Item = Event>, now_s: i64) -> Result<()> {
         let transaction = self.database.transaction()?;
         let sql = format!("{LEAVE} key = ?2");
         for event in events {
             transaction.prepare_cached(&sql)?.execute(params![now_s, event.key])?;
+            let sql = "UPDATE held SET is_in_view = FALSE WHERE key = ?";
+            transaction.prepare_cached(sql)?.execute([event.key])?;
         }
         Ok(transaction.commit()?)
     }
 
     /// Begins a new reading of the whole view, whose rows then [`enter`](Self::enter).
     pub fn leave_all(&mut self, now_s: i64) -> Result<()> {
+        self.database.execute("UPDATE held SET is_in_view = FALSE", [])?;
         Ok(self.database.execute(&format!("{LEAVE} is_in_view"), [now_s]).map(drop)?)
     }
 
@@ -280,6 +341,10 @@ fn mark_delivered(database: &Connection, key: &str, now_s: i64) -> Result<()> {
     insert(database, key, None, is_in_view.unwrap_or(false), now_s)
 }
 
+fn has_room_for_more(database: &Connection) -> Result<bool> {
+    Ok(waiting_bytes(database)? < WAITING_BYTES_MAX)
+}
+
 fn waiting_bytes(database: &Connection) -> Result<i64> {
     Ok(database.prepare_cached("SELECT bytes FROM waiting")?.query_row([], |row| row.get(0))?)
 }
@@ -348,6 +413,24 @@ mod tests {
         queue.settle(&[large(0).key], &[], 0).unwrap();
         assert!(queue.has_ample_room().unwrap() && queue.enter((0..3).map(large), 0).unwrap());
         assert!(bodies(&queue) == [large(1).body, large(2).body]);
+    }
+
+    #[test]
+    fn held_rows_outlive_a_restart_and_only_those_whose_day_has_come_are_events() {
+        let (data, mut queue) = queue();
+        let day = |number| Date::from_days(number).unwrap();
+        queue.hold(["today", "also elsewhere"].map(event).into_iter(), day(1)).unwrap();
+        queue.hold(once(event("next month")), day(30)).unwrap();
+        queue.leave(once(event("today")), 0).unwrap();
+        assert!(bodies(&queue).is_empty() && queue.news_after(0).unwrap().position == 0);
+
+        drop(queue);
+        let mut queue = Queue::open(&data.path().join("webhooks/1"), 1).unwrap();
+        queue.settle(&[event("also elsewhere").key], &[], 0).unwrap();
+        assert!(queue.drop_held_after(day(1)).unwrap());
+        queue.release(0).unwrap();
+        assert_eq!(bodies(&queue), ["today"]);
+        assert_eq!(waiting_bytes(&queue.database).unwrap(), "today".len() as i64);
     }
 
     #[test]

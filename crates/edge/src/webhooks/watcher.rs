@@ -1,4 +1,7 @@
 //! Follows a webhook's view as a stream of changes does, and records its rows in the queue.
+//!
+//! Invariant: a row that depends on the date becomes an event only once the cluster has agreed on the date
+//! under which it was shown, since an event cannot be taken back. Until then it is held on disk.
 
 use std::{
     convert::Infallible,
@@ -10,7 +13,12 @@ use driftwood_flow::{App, Claims, Date, RelationId, Row};
 use driftwood_protocol::device::DeviceError;
 use tokio::time::sleep;
 
-use super::{Hook, PAUSE, event::Event, now_s, queue::QueueError};
+use super::{
+    Hook, PAUSE, POLL,
+    event::Event,
+    now_s,
+    queue::{Queue, QueueError},
+};
 use crate::{
     api::{ErrorCode, row_to_json},
     driver::{Committed, Cursor, Inbox, Step},
@@ -21,8 +29,8 @@ use crate::{
 const ROWS_MAX: u64 = 500_000;
 /// For one transaction, so that deliveries and offers get their turns at the queue.
 const ROWS_AT_ONCE: usize = 2000;
-/// At midnight even a right clock is outvoted, until the old votes are renewed or lapse.
-const OUTVOTED_MAX: Duration = Duration::from_secs(30);
+/// At midnight even right clocks take some seconds to agree.
+const UNAGREED_MAX: Duration = Duration::from_secs(30);
 
 /// What takes the queue to now.
 struct Look {
@@ -30,10 +38,20 @@ struct Look {
     cursor: Cursor,
     app: Arc<App>,
     view: RelationId,
-    /// This edge's date, if the view depends on the date.
+    /// This edge's date, if the view reads `CURRENT_DATE`.
     today: Option<Date>,
-    /// Whether most edges say that this date has not come.
-    is_early: bool,
+    dating: Dating,
+}
+
+/// What the cluster says of this edge's date.
+#[derive(Clone, Copy, PartialEq)]
+enum Dating {
+    /// It has come, or does not matter to the view.
+    Agreed,
+    /// It may be just past midnight, or most edges may be out of reach.
+    Unconfirmed,
+    /// Most edges are at least two days behind it.
+    Wrong,
 }
 
 enum Changes {
@@ -56,13 +74,13 @@ pub(crate) fn find_view(app: &App, name: &str) -> Result<RelationId, Failure> {
 
 pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, QueueError> {
     let mut cursor = None;
-    // The latest date that this edge has shown since `cursor` while it was outvoted, and since when.
-    let mut early: Option<(Option<Date>, Instant)> = None;
+    // The date of the last look, and since when the dates have not been agreed.
+    let (mut shown, mut unagreed_at) = (None, None);
     loop {
         let name = hook.webhook.view.clone();
         let look = move |committed: &mut Committed| look(committed, &name, cursor);
         let is_news = move |it: &Result<Look, _>| {
-            !it.as_ref().is_ok_and(|it| Some(it.cursor) == cursor && early.is_none())
+            !it.as_ref().is_ok_and(|it| Some(it.cursor) == cursor && unagreed_at.is_none())
         };
         // After a failure it reads instead, since clients may have taken every place to wait in.
         let found = match hook.is_watching.load(Relaxed) {
@@ -70,42 +88,66 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
             false => inbox.read(look).await,
         };
         hook.is_watching.store(found.is_ok(), Relaxed);
-        match found {
-            // This edge's clock may be wrong, and an event cannot be taken back.
-            Ok(Look { today, is_early: true, .. }) => {
-                let (date, since) = early.get_or_insert((today, Instant::now()));
-                *date = today.max(*date);
-                if since.elapsed() > OUTVOTED_MAX {
-                    hook.set_blocked(Some("this edge's date is ahead of most edges'".into()));
-                }
-                sleep(PAUSE).await;
-            }
-            // It was wrong, so the steps since the cursor have rows whose day has not come.
-            Ok(look) if early.is_some_and(|(date, _)| date > look.today) => {
-                (cursor, early) = (None, None);
-            }
-            Ok(look) => {
-                early = None;
-                cursor = Some(look.cursor);
-                if record(hook, look).await? {
-                    hook.set_blocked(None);
-                } else {
-                    // The rows that found no room are found again in the view.
-                    cursor = None;
-                    await_room(hook).await?;
-                }
-            }
+        let look = match found {
+            Ok(look) => look,
             Err(Failure { detail, .. }) => {
                 // An edge that is catching up or overloaded says so in other ways.
                 let is_passing = matches!(
                     detail.code,
                     ErrorCode::CatchingUp | ErrorCode::Overloaded | ErrorCode::Unavailable
                 );
+                if detail.code == ErrorCode::TooLarge {
+                    hook.with_queue(|queue| queue.note_gap(now_s())).await?;
+                }
                 hook.set_blocked((!is_passing).then_some(detail.message));
                 sleep(PAUSE).await;
+                continue;
             }
+        };
+        let (today, dating) = (look.today, look.dating);
+        // The queue may hold rows from before a restart.
+        let may_hold = cursor.is_none() || unagreed_at.is_some();
+        let has_gone_back = std::mem::replace(&mut shown, today) > today;
+        // Steps and held rows of a day that has not come are void. The view has the rest of those rows.
+        if (may_hold && settle_held(hook, today, dating).await? || has_gone_back)
+            && cursor.take().is_some()
+        {
+            continue;
+        }
+        cursor = Some(look.cursor);
+        let has_room = dating == Dating::Wrong || record(hook, look).await?;
+        if !has_room {
+            hook.with_queue(|queue| queue.note_gap(now_s())).await?;
+        }
+        if !has_room || dating == Dating::Wrong {
+            // The rows that were not recorded are found again in the view.
+            cursor = None;
+        }
+        if dating == Dating::Agreed {
+            unagreed_at = None;
+            if has_room { hook.set_blocked(None) } else { await_room(hook).await? }
+        } else {
+            if unagreed_at.get_or_insert_with(Instant::now).elapsed() > UNAGREED_MAX {
+                hook.set_blocked(Some("most edges have not confirmed this edge's date".into()));
+            }
+            sleep(if cursor.is_some() { POLL } else { PAUSE }).await;
         }
     }
+}
+
+/// Drops the held rows that a wrong clock has shown, and releases the others once the date is agreed.
+/// Says whether it has dropped any.
+async fn settle_held(hook: &Hook, today: Option<Date>, dating: Dating) -> Result<bool, QueueError> {
+    let settle = move |queue: &mut Queue| {
+        let days_wrong = i64::from(dating == Dating::Wrong);
+        let last_day = today.and_then(|it| Date::from_days(it.days() - days_wrong));
+        let has_dropped = last_day.map_or(Ok(false), |it| queue.drop_held_after(it))?;
+        if dating == Dating::Agreed {
+            queue.release(now_s())?;
+        }
+        Ok(has_dropped)
+    };
+    hook.with_queue(settle).await
 }
 
 fn look(committed: &mut Committed, name: &str, cursor: Option<Cursor>) -> Result<Look, Failure> {
@@ -121,17 +163,23 @@ fn look(committed: &mut Committed, name: &str, cursor: Option<Cursor>) -> Result
         let message = format!("{name} has more than {ROWS_MAX} rows");
         return Err(Failure::new(ErrorCode::TooLarge, message));
     }
-    let today = committed.replica().calendar().today.filter(|_| app.follows_calendar(view));
-    // Silence is no reason to wait: this may be the only sender left, and steps are only in memory.
-    let is_early = today.is_some() && committed.is_date_outvoted();
+    let calendar = committed.replica().calendar();
+    let today = calendar.today.filter(|_| app[view].reads_today());
+    let days_ahead = today.zip(calendar.agreed).map(|(own, agreed)| own.days() - agreed.days());
+    let dating = match days_ahead {
+        _ if today <= calendar.agreed => Dating::Agreed,
+        Some(2..) if committed.is_date_outvoted() => Dating::Wrong,
+        _ => Dating::Unconfirmed,
+    };
     // Nothing is recorded then, so no snapshot is needed.
-    let steps = steps.or_else(|| is_early.then(Vec::new));
+    let steps = steps.or_else(|| (dating == Dating::Wrong).then(Vec::new));
     let changes = steps.map_or_else(|| Changes::Snapshot(rows.iter().collect()), Changes::Steps);
-    Ok(Look { changes, cursor: head, app, view, today, is_early })
+    Ok(Look { changes, cursor: head, app, view, today, dating })
 }
 
 /// Says whether the queue had room for every new row.
-async fn record(hook: &Hook, Look { changes, app, view, .. }: Look) -> Result<bool, QueueError> {
+async fn record(hook: &Hook, look: Look) -> Result<bool, QueueError> {
+    let Look { changes, app, view, today, dating, .. } = look;
     // Lazy, so that rows are encoded and hashed off the network's threads.
     let events = |rows: &[Row]| {
         let (id, app) = (hook.id, app.clone());
@@ -154,7 +202,11 @@ async fn record(hook: &Hook, Look { changes, app, view, .. }: Look) -> Result<bo
         }
         for rows in added.chunks(ROWS_AT_ONCE) {
             let entered = events(rows);
-            has_room &= hook.with_queue(|queue| queue.enter(entered, now_s())).await?;
+            let enter = move |queue: &mut Queue| match today {
+                Some(day) if dating != Dating::Agreed => queue.hold(entered, day),
+                _ => queue.enter(entered, now_s()),
+            };
+            has_room &= hook.with_queue(enter).await?;
         }
     }
     Ok(has_room)
@@ -165,5 +217,5 @@ async fn await_room(hook: &Hook) -> Result<(), QueueError> {
     while !hook.with_queue(|queue| queue.has_ample_room()).await? {
         sleep(PAUSE).await;
     }
-    Ok(())
+    hook.with_queue(|queue| queue.note_gap(now_s())).await
 }

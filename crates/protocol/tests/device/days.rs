@@ -253,3 +253,22 @@ fn known_issue_a_stolen_edge_closes_days() {
     cluster.run(10_000);
     assert_eq!(agreed(&cluster)[1..], [0, 0], "honest edges have closed open days");
 }
+
+#[test]
+#[should_panic(expected = "a jump of the clocks has closed open days")]
+fn known_issue_most_clocks_jump_a_year_and_close_days() {
+    let mut cluster = cluster(3);
+    set_clocks(&mut cluster, 0..2, 400);
+    assert_eq!(agreed(&cluster), [0; 3], "a jump of the clocks has closed open days");
+}
+
+#[test]
+#[should_panic(expected = "a discarded write is called safe")]
+fn known_issue_a_write_to_a_closed_day_that_is_never_exported_is_called_safe() {
+    let (mut cluster, mut phone) = (cluster(3), phone());
+    write(&mut phone, "spend", key(0, "ann"), TallyOp::Add(5));
+    set_clocks(&mut cluster, 0..3, 2);
+    let is_safe = phone.sync(&mut cluster, 0).safe;
+    assert_eq!(cluster.edge(0).replica().level(id("spend"), &key(0, "ann")).up, 0);
+    assert!(!is_safe, "a discarded write is called safe");
+}
