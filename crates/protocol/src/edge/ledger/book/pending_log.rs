@@ -430,7 +430,9 @@ mod tests {
         let cell = Cell { tally: RelationId(1), lane: Lane::Up, key: 4_i64.into() };
         let body = Updates::pack(&[Update { cell, amount: 1 }]).encode();
         let batch = Batch { edits: Bytes::from_static(b"edits"), ..Batch::new(id, 0, body) };
-        for (flags, turn) in [(IS_LATE, Bytes::new()), (IS_LATE | HAS_TURN, stored::encode(&300_u64))] {
+        for (flags, turn) in
+            [(IS_LATE, Bytes::new()), (IS_LATE | HAS_TURN, stored::encode(&300_u64))]
+        {
             let header = Header { chain: 0, flags, admitted: Runs::default() };
             let front = stored::encode(&(header, &batch.body));
             let under = stored::encode(&Bytes::from_static(b"a total"));
