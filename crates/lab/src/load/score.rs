@@ -13,7 +13,7 @@ use super::{
 };
 use crate::workload::{FaultKind, Plan};
 
-/// The most findings that are kept in words. All are counted.
+/// The most findings of each kind that are kept in words. All are counted.
 const FINDINGS_MAX: usize = 20;
 const HELD_BACK_MAX_MS: f64 = 50.0;
 
@@ -150,7 +150,8 @@ impl Totals {
     }
 
     fn note(&mut self, finding: String) {
-        if self.findings.len() < FINDINGS_MAX {
+        let is_alike = |other: &&String| other.split(':').next() == finding.split(':').next();
+        if self.findings.iter().filter(is_alike).count() < FINDINGS_MAX {
             eprintln!("{finding}");
             self.findings.push(finding);
         }

@@ -34,6 +34,8 @@ pub struct Period {
     /// Of the syncs that finished in it.
     syncs_per_s: f64,
     wait_p99_ms: Option<f64>,
+    /// Of one edge, in the mean.
+    edge_cpu_ms_per_s: f64,
     #[serde(flatten)]
     sizes: Sizes,
 }
@@ -78,10 +80,13 @@ pub async fn sample_sizes(run: &Arc<Run>) -> Infallible {
 }
 
 /// Prints a line now and then, and gives up syncs that are stuck after the load's end.
-pub async fn show_progress(run: &Run, start: Start) -> Infallible {
+pub async fn show_progress(run: &Arc<Run>, start: Start) -> Infallible {
     let mut moved_at = start.plus(run.plan.duration_s());
+    let mut cpu_s = start.cpu_s;
     loop {
         tokio::time::sleep(PROGRESS_EVERY).await;
+        let (shared, cpu_before_s) = (run.clone(), cpu_s);
+        cpu_s = spawn_blocking(move || shared.cluster.cpu_s()).await.unwrap_or(cpu_s);
         let totals = &mut *run.score.totals();
         let (waits, sizes) =
             (std::mem::take(&mut totals.recent_waits), std::mem::take(&mut totals.recent_sizes));
@@ -89,10 +94,13 @@ pub async fn show_progress(run: &Run, start: Start) -> Infallible {
         let since_s = totals.timeline.last().map_or(0.0, |last| last.until_s);
         let syncs_per_s = waits.count() as f64 / (until_s - since_s);
         let wait_p99_ms = waits.quantile_ms(0.99);
-        totals.timeline.push(Period { until_s, syncs_per_s, wait_p99_ms, sizes });
+        let edge_seconds = (until_s - since_s) * run.plan.edges() as f64;
+        let edge_cpu_ms_per_s = 1000.0 * (cpu_s - cpu_before_s) / edge_seconds;
+        let period = Period { until_s, syncs_per_s, wait_p99_ms, edge_cpu_ms_per_s, sizes };
+        totals.timeline.push(period);
         eprintln!(
             "load: {until_s:>3.0} of {:.0} s, {} of {} syncs, {syncs_per_s:.0}/s, p99 {} ms, \
-             {} wrong, retries: {}{}",
+             {edge_cpu_ms_per_s:.1} ms of CPU/s an edge, {} wrong, retries: {}{}",
             start.stretch * run.plan.duration_s(),
             totals.syncs_finished(),
             totals.syncs_due(),

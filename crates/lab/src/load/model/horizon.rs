@@ -38,7 +38,7 @@ pub enum Via<'a> {
 #[derive(Debug)]
 pub(super) struct Horizon {
     /// The last time at which every edge was seen to have everything.
-    agreed_at: Instant,
+    pub agreed_at: Instant,
     disturbances: Vec<Disturbance>,
 }
 

@@ -133,6 +133,11 @@ impl Model {
         self.past.lock().horizon.agreed(at);
     }
 
+    /// When every edge was last seen to hold everything.
+    pub fn agreed_at(&self) -> Instant {
+        self.past.lock().horizon.agreed_at
+    }
+
     /// Excuses what a fault may delay. Call it before any update that the fault could hold up.
     pub fn disturb(&self, disturbance: Disturbance) {
         self.past.lock().horizon.disturb(disturbance);

@@ -206,12 +206,16 @@ impl Phone {
         let slice = run.plan.targeting().map(|it| it.slice_of(self.id));
         let mut check = |reader: fmt::Arguments, list: List, floor: &Floor, must_show| {
             let forward = |(old, at): &(List, _)| run.model.check_forward(old, &list, *at);
+            let mut settled_at = floor.settled_at();
             if let Err(wrong) = run.model.check_slice(&list, slice, floor, must_show) {
                 run.score.wrong(reader, wrong);
+                // It may lack edits from before its floor, so a later list that has those is no step back.
+                settled_at = run.model.agreed_at();
             } else if let Err(wrong) = shown.iter().try_for_each(forward) {
                 run.score.backward(reader, wrong);
             }
-            shown.push((list, floor.settled_at()));
+            shown.push((list, settled_at));
+            settled_at
         };
         let name = self.to_string();
         let judge = |StaleList { edge, list, floor, is_safe }| {
@@ -231,8 +235,8 @@ impl Phone {
         if let Some((list, floor)) = got {
             let reader = format_args!("{self}, at edge {last_edge}, sync {}", sync.number);
             let must_show = if run.model.is_held_up(via) { &nothing } else { &own };
-            check(reader, list, &floor, must_show);
-            self.last_list = Some(LastList { at: finished_at, settled_at: floor.settled_at() });
+            let settled_at = check(reader, list, &floor, must_show);
+            self.last_list = Some(LastList { at: finished_at, settled_at });
         }
         run.model.confirm_impressions(&own, via);
         Ok(Outcome::Finished(finished_at, link))
