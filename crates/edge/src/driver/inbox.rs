@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use driftwood_flow::{App, Key, RelationId};
-use driftwood_protocol::{EdgeId, Request, Response};
+use driftwood_protocol::{Edge, EdgeId, Request, Response};
 use tokio::sync::oneshot;
 
 use super::{
@@ -276,16 +276,21 @@ impl Inbox {
     fn route(&self, event: &Event) -> (Lane, Urgency) {
         let now_if = |is_urgent| if is_urgent { Urgency::Now } else { Urgency::CanWait };
         match event {
+            Event::Message(_, _, label, _) if label.is_batches => {
+                (Lane::Bulk, now_if(label.priority > Priority::NONE))
+            }
+            Event::Message(_, message, ..) if Edge::is_routine(message) => {
+                (Lane::Other, Urgency::Routine)
+            }
             Event::Message(_, _, label, _) => {
-                let lane = if label.is_batches { Lane::Bulk } else { Lane::Other };
-                (lane, now_if(label.priority > Priority::NONE))
+                (Lane::Other, now_if(label.priority > Priority::NONE))
             }
             Event::Request(request, ..) if matches!(**request, Request::Sync(..)) => {
                 (Lane::Bulk, now_if(self.queued_requests() >= FULL_GROUP_SYNCS))
             }
-            Event::Request(..) | Event::Read(_) | Event::Refresh(_) | Event::Checkpoint => {
-                (Lane::Other, Urgency::Now)
-            }
+            // A read follows, and one turn does for both.
+            Event::Refresh(_) => (Lane::Other, Urgency::Routine),
+            Event::Request(..) | Event::Read(_) | Event::Checkpoint => (Lane::Other, Urgency::Now),
             Event::Stop => (Lane::Bulk, Urgency::Now),
         }
     }

@@ -80,6 +80,10 @@ struct Shell {
     /// How long the next turn waits for answers to the last, because that one's commit was slow.
     linger: Duration,
     waits: WaitMeter,
+    /// The time for which it dozed before this turn.
+    doze: Range<Millis>,
+    /// The time that the core was given with the last message. Its clock must not go back.
+    heard_at: Millis,
     hurry: Hurry,
     outbox: Outbox,
     packs: Arc<Packs>,
@@ -117,6 +121,8 @@ impl Driver {
             pace: Pace::new(Instant::now()),
             linger: Duration::ZERO,
             waits: WaitMeter::new(Instant::now()),
+            doze: 0..0,
+            heard_at: 0,
             hurry: Hurry::default(),
             outbox,
             packs,
@@ -206,7 +212,8 @@ impl Driver {
         self.shell.hurry = Hurry::default();
         let linger = std::mem::take(&mut self.shell.linger);
         std::thread::sleep(linger);
-        let mut next = self.shell.events.queue.next(self.rest());
+        let rest = self.rest();
+        let mut next = self.shell.events.queue.next(rest);
         let (began, mut count) = (Instant::now(), 0);
         self.shell.disk.begin_turn(began);
         while let Some((event, share)) = next {
@@ -231,8 +238,10 @@ impl Driver {
         (began, ControlFlow::Continue(()))
     }
 
-    /// Pauses as the pace asks, and says how much longer the core may sleep if no event comes.
-    fn rest(&self) -> Duration {
+    /// Pauses as the pace asks, dozes as the core allows, and says how much longer it may sleep if no event comes.
+    fn rest(&mut self) -> Duration {
+        let rested_from = self.shell.now();
+        self.shell.doze = rested_from..rested_from;
         if !self.shell.backlog.is_empty() || self.shell.is_indexing {
             return Duration::ZERO;
         }
@@ -240,17 +249,26 @@ impl Driver {
         if self.shell.backlog.is_gathering() {
             return Duration::ZERO;
         }
-        let due_ms = self.edge.next_timer().saturating_sub(self.shell.now());
-        Duration::from_millis(due_ms).min(Outage::PROBE_EVERY)
+        let until = |at: Millis| Duration::from_millis(at.saturating_sub(self.shell.now()));
+        let doze_end = self.edge.next_timer().min(rested_from + self.edge.doze_ms(rested_from));
+        self.shell.events.queue.doze(until(doze_end));
+        let rest = until(self.edge.next_timer()).min(Outage::PROBE_EVERY);
+        self.shell.doze.end = doze_end.clamp(rested_from, self.shell.now());
+        rest
     }
 
     fn handle(&mut self, event: Event, _share: Option<Share>) -> ControlFlow<()> {
         let shell = &mut self.shell;
         match event {
             Event::Message(from, message, label, arrived) => {
-                self.edge.note_delay(shell.now(), arrived.elapsed().as_millis() as Millis);
+                let (now, waited_ms) = (shell.now(), arrived.elapsed().as_millis() as Millis);
+                // A doze is no lateness, and must not make what the message says seem older.
+                let came_at = now.saturating_sub(waited_ms).max(shell.doze.start);
+                let dozed_ms = shell.doze.end.saturating_sub(came_at);
+                shell.heard_at = shell.heard_at.max(now - dozed_ms);
+                self.edge.note_delay(shell.heard_at, waited_ms - dozed_ms);
                 shell.hurry.note_message(from, label.priority);
-                self.edge.handle_message(shell.now(), &mut shell.disk, from, message);
+                self.edge.handle_message(shell.heard_at, &mut shell.disk, from, message);
             }
             Event::Request(request, replier, arrived) => {
                 shell.backlog.push(Queued { request: *request, replier, arrived, _share })

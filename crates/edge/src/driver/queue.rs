@@ -3,7 +3,7 @@
 //! Syncs and batches are nearly all of the work, and have a lane to themselves. So however far an
 //! edge falls behind with those, edits and totals still pass, and what it shows stays current.
 //!
-//! Cost: a lock for each event. One that can wait does not wake a core that is pausing.
+//! Cost: a lock for each event. One that can wait does not wake a core that is pausing, nor a routine one a core that is dozing.
 
 use std::{
     collections::VecDeque,
@@ -19,9 +19,11 @@ pub(super) enum Lane {
 }
 
 /// What a sleeping receiver is woken by.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
     /// Only if it has nothing else to wait for.
+    Routine,
+    /// Also if it is dozing.
     CanWait,
     /// Also if it is pausing.
     Now,
@@ -43,14 +45,18 @@ struct State<T> {
     next_lane: usize,
     /// An event that cannot wait has come since the last pause.
     is_urgent: bool,
-    /// The receiver sleeps until any event comes.
-    is_idle: bool,
+    /// The least that wakes the receiver, while it sleeps.
+    woken_by: Option<Urgency>,
+    /// The most urgent of the events that have come since the lanes were last empty.
+    waiting: Option<Urgency>,
     is_closed: bool,
 }
 
 pub(super) fn queue<T>() -> (Sender<T>, Receiver<T>) {
     let lanes = Default::default();
-    let state = State { lanes, next_lane: 0, is_urgent: false, is_idle: false, is_closed: false };
+    let (woken_by, waiting) = (None, None);
+    let state =
+        State { lanes, next_lane: 0, is_urgent: false, woken_by, waiting, is_closed: false };
     let shared = Arc::new(Shared { state: Mutex::new(state), changed: Condvar::new() });
     (Sender(shared.clone()), Receiver(shared))
 }
@@ -63,7 +69,8 @@ impl<T> Sender<T> {
         }
         state.lanes[lane as usize].push_back(event);
         state.is_urgent |= urgency == Urgency::Now;
-        let wakes = std::mem::take(&mut state.is_idle) || urgency == Urgency::Now;
+        state.waiting = state.waiting.max(Some(urgency));
+        let wakes = state.woken_by.take_if(|least| *least <= urgency).is_some();
         drop(state);
         if wakes {
             self.0.changed.notify_one();
@@ -74,24 +81,45 @@ impl<T> Sender<T> {
 impl<T> Receiver<T> {
     /// Lets events pile up for this long, or until one comes that cannot wait.
     pub fn pause(&self, length: Duration) {
-        let waited = self.0.changed.wait_timeout_while(self.0.lock(), length, |it| !it.is_urgent);
-        waited.expect(NO_PANIC).0.is_urgent = false;
+        self.sleep(length, Urgency::Now, |it| it.is_urgent).is_urgent = false;
+    }
+
+    /// Lets routine events pile up for this long, or until another comes.
+    pub fn doze(&self, length: Duration) {
+        drop(self.sleep(length, Urgency::CanWait, |it| it.waiting > Some(Urgency::Routine)));
     }
 
     /// The next event, if one comes within `wait`.
     pub fn next(&self, wait: Duration) -> Option<T> {
-        let waited = self.0.changed.wait_timeout_while(self.0.lock(), wait, |state| {
-            state.is_idle = !wait.is_zero() && state.lanes.iter().all(VecDeque::is_empty);
-            state.is_idle
-        });
-        let mut state = waited.expect(NO_PANIC).0;
-        state.is_idle = false;
+        let mut state = self.sleep(wait, Urgency::Routine, |it| it.waiting.is_some());
         let mut take = || {
             let lane = state.next_lane;
             state.next_lane = 1 - lane;
             state.lanes[lane].pop_front()
         };
-        take().or_else(take)
+        let event = take().or_else(take);
+        if state.lanes.iter().all(VecDeque::is_empty) {
+            state.waiting = None;
+        }
+        event
+    }
+
+    fn sleep(
+        &self,
+        length: Duration,
+        woken_by: Urgency,
+        is_over: impl Fn(&State<T>) -> bool,
+    ) -> MutexGuard<'_, State<T>> {
+        let mut state = self.0.lock();
+        if !length.is_zero() {
+            let goes_on = |state: &mut State<T>| {
+                state.woken_by = Some(woken_by);
+                !is_over(state)
+            };
+            state = self.0.changed.wait_timeout_while(state, length, goes_on).expect(NO_PANIC).0;
+            state.woken_by = None;
+        }
+        state
     }
 }
 
@@ -114,7 +142,7 @@ impl<T> Shared<T> {
 
 #[cfg(test)]
 mod tests {
-    use std::{iter::from_fn, thread};
+    use std::{iter::from_fn, thread, time::Instant};
 
     use super::*;
 
@@ -139,6 +167,20 @@ mod tests {
             receiver.pause(FOR_EVER);
             assert_eq!(receiver.next(Duration::ZERO), Some(2));
         });
+    }
+
+    #[test]
+    fn a_doze_outlasts_routine_events_and_ends_with_any_other() {
+        let (sender, receiver) = queue();
+        let (began, length) = (Instant::now(), Duration::from_millis(20));
+        sender.send(1, Lane::Other, Urgency::Routine);
+        receiver.doze(length);
+        assert!(began.elapsed() >= length);
+        thread::scope(|scope| {
+            scope.spawn(|| sender.send(2, Lane::Other, Urgency::CanWait));
+            receiver.doze(FOR_EVER);
+        });
+        assert_eq!(Vec::from_iter(from_fn(|| receiver.next(Duration::ZERO))), [1, 2]);
     }
 
     #[test]

@@ -68,3 +68,8 @@ pub(super) const DETOUR_MS: u64 = 450;
 pub(super) const REQUEST_MS: u64 = 1500;
 /// Between looks at deadlines, while there are any.
 pub(super) const POLL_MS: u64 = 25;
+/// The same at an edge that runs late, at most.
+pub(super) const LATE_POLL_MS: u64 = 100;
+/// How long an edge with many links leaves hellos, reports and deadlines unread, if no client waits.
+/// Each turn begins with cold caches, and most of those messages matter only to the next round.
+pub(super) const DOZE_MS: u64 = 200;

@@ -5,7 +5,7 @@ use super::{
     clients::Freshness,
     ledger::Standpoint,
     tree::Step,
-    tuning::{POLL_MS, SILENCE_MS},
+    tuning::{DOZE_MS, SILENCE_MS},
 };
 use crate::Storage;
 
@@ -54,6 +54,16 @@ impl Edge {
     /// When to [`flush`](Self::flush) next, if nothing arrives before then.
     pub fn next_timer(&self) -> Millis {
         self.next_timer
+    }
+
+    /// How long after a turn a [routine](Self::is_routine) message may be left to wait. The shell
+    /// should then hand it over with the time at which it came.
+    pub fn doze_ms(&self, now: Millis) -> Millis {
+        let is_in_a_hurry = self.clients.has_deadlines()
+            || self.identity.catching_up
+            || self.reports.next_timer().is_some()
+            || now < self.opened_at + SILENCE_MS;
+        if self.neighbours.are_many() && !is_in_a_hurry { DOZE_MS } else { 0 }
     }
 
     /// Whether it has for seconds lacked writes that a peer is still sending it. Either may be the slow one.
@@ -286,7 +296,7 @@ impl Edge {
             || !self.is_retired() && roll_call.has_deadlines();
         let timers = [
             self.clients.has_ready().then_some(now),
-            must_poll.then_some(now + POLL_MS),
+            must_poll.then(|| now + self.links.poll_ms().max(self.doze_ms(now))),
             views.next_timer(ledgers),
             self.reports.next_timer(),
         ];

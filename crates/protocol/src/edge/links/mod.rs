@@ -24,7 +24,7 @@ use window::Window;
 use super::{
     lag::DELAY_MAX_MS,
     message::{Arrived, Envelope, Hello, Message, Piece, Resting, Topic},
-    tuning::{DETOUR_MS, REQUEST_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
+    tuning::{DETOUR_MS, LATE_POLL_MS, POLL_MS, REQUEST_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
     wire,
 };
 use crate::{EdgeId, LedgerId, Millis, Output, batch::Batch};
@@ -183,6 +183,11 @@ impl Links {
     /// It grows with this edge's own recent delays. Those make answers late, and more copies would make them later.
     pub fn detour_ms(&self) -> Millis {
         self.detour_ms
+    }
+
+    /// How long to wait between looks at deadlines. Those of a late edge are further off, too.
+    pub fn poll_ms(&self) -> Millis {
+        LATE_POLL_MS.min(POLL_MS * self.detour_ms / DETOUR_MS)
     }
 
     /// Notes a message, and says whether it begins a new session.

@@ -133,6 +133,11 @@ impl Neighbours {
         }
     }
 
+    /// Whether the tree gives it more links than any small cluster would.
+    pub fn are_many(&self) -> bool {
+        self.members.len() > MEMBERS_MIN
+    }
+
     /// Whether one other edge keeps every ledger alone.
     pub fn has_only_one_keeper(&self) -> bool {
         self.members.len() == 1 && !self.keeps_a_ledger

@@ -18,6 +18,7 @@ use driftwood_wire::{
 use prost::Message as _;
 
 use super::{
+    Edge,
     links::Places,
     message::{Envelope, Message},
 };
@@ -36,6 +37,29 @@ pub(super) struct Decoded {
 
 pub(super) fn features() -> Features {
     FEATURES.iter().copied().collect()
+}
+
+/// As much of an envelope as tells whether its message is routine. The numbers are `edge.proto`'s.
+#[derive(prost::Message)]
+struct Glance {
+    #[prost(message, optional, tag = "7")]
+    hello: Option<HelloGlance>,
+    #[prost(message, optional, tag = "10")]
+    report: Option<()>,
+}
+
+#[derive(prost::Message)]
+struct HelloGlance {
+    #[prost(bool, tag = "2")]
+    hears_you: bool,
+}
+
+impl Edge {
+    /// Whether `message` is of those that a working link brings in every round, and that nobody waits for.
+    pub fn is_routine(message: &[u8]) -> bool {
+        let glance = crate::wire::body(message).ok().and_then(|body| Glance::decode(body).ok());
+        glance.is_some_and(|it| it.report.is_some() || it.hello.is_some_and(|it| it.hears_you))
+    }
 }
 
 impl Envelope {
