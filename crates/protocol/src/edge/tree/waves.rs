@@ -7,7 +7,8 @@
 //! until the next wave.
 //!
 //! Waves need no leader and no common clock. They are numbered, and an edge joins any higher number that
-//! it hears of. One that has held reports back begins the next wave itself, when that is due.
+//! it hears of. One that has held reports back begins the next wave itself, when that is due. One that
+//! holds none back only follows the numbers, so a few busy edges cost the others nothing.
 //!
 //! Invariant: a wave decides only when reports are sent. A node whose children are late is reported at a
 //! deadline, and then in every round until they have come.
@@ -30,6 +31,8 @@ pub(super) struct Waves {
     began_at: Millis,
     /// Whether it holds reports back until the next wave.
     is_busy: bool,
+    /// Whether it has held any back for this one, or will for the next.
+    takes_part: bool,
     /// How many totals it has sent and received since `counted_from`.
     totals: usize,
     counted_from: Millis,
@@ -106,13 +109,16 @@ impl Waves {
         while self.deadline().is_some_and(|at| at <= now) {
             self.progress.released += 1;
         }
+        if !self.takes_part {
+            self.sit_out();
+        }
         let is_at_an_end = self.is_due(0) || self.is_due(root.level());
         self.has_moved().then_some(if is_at_an_end { Step::Show } else { Step::Climb })
     }
 
     /// Skips what [`Self::advance`] has asked of this turn, and leaves all reports to the rounds.
     pub fn sit_out(&mut self) {
-        (self.earlier, self.is_busy) = (self.progress, false);
+        (self.earlier, self.is_busy, self.takes_part) = (self.progress, false, false);
     }
 
     fn begin_if_due(&mut self, root: Node, tuning: &Tuning, now: Millis) {
@@ -124,7 +130,7 @@ impl Waves {
         // Where the ledgers are the root's own children, a wave would only make totals later.
         let is_busy = std::mem::take(&mut self.totals) >= least && root.level() > 1;
         let was_busy = std::mem::replace(&mut self.is_busy, is_busy);
-        self.counted_from = now;
+        (self.counted_from, self.takes_part) = (now, is_busy || was_busy);
         if is_called || is_busy || was_busy {
             self.number = self.number.saturating_add(1).max(self.heard_of);
             (self.began_at, self.levels) = (now, root.level() + 1);
@@ -139,7 +145,8 @@ impl Waves {
     }
 
     pub fn next_timer(&self) -> Option<Millis> {
-        self.deadline().or(self.is_busy.then_some(self.began_at + WAVE_MS))
+        let deadline = self.deadline().filter(|_| self.takes_part);
+        deadline.or(self.is_busy.then_some(self.began_at + WAVE_MS))
     }
 
     fn has_moved(&self) -> bool {
@@ -213,6 +220,14 @@ mod tests {
         let mut waves = in_first_wave();
         waves.sit_out();
         assert!((0..3).all(|level| !waves.is_due(level) && !waves.holds_back(level, 1)));
+    }
+
+    #[test]
+    fn an_edge_with_few_totals_does_nothing_for_the_waves_of_others() {
+        let mut waves = Waves::default();
+        waves.on_report(LEAF, 7);
+        assert!(turn(&mut waves, 100).is_empty());
+        assert_eq!((waves.number(), waves.next_timer()), (7, None));
     }
 
     #[test]
