@@ -21,6 +21,7 @@ impl Edge {
         if self.is_replaced() {
             return;
         }
+        self.links.note_delay(now.saturating_sub(self.next_timer), now);
         let handled = self.decode(message.clone()).and_then(|envelope| {
             *match envelope.message.is_batches() {
                 true => &mut self.counts.batch_bytes_in,
@@ -72,6 +73,7 @@ impl Edge {
     /// Tells it that the message which comes next has waited this long in its shell.
     pub fn note_delay(&mut self, now: Millis, waited_ms: Millis) {
         self.lag.note_delay(waited_ms, now);
+        self.links.note_delay(waited_ms, now);
     }
 
     fn dispatch(

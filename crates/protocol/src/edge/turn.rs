@@ -23,7 +23,7 @@ impl Edge {
         if self.outage.is_on() {
             return self.flush_in_outage(now, disk);
         }
-        self.lag.note_delay(now.saturating_sub(self.next_timer), now);
+        self.note_delay(now, now.saturating_sub(self.next_timer));
         for (from, message) in self.early.take(self.links.era(), now) {
             self.handle_message(now, disk, from, message);
         }

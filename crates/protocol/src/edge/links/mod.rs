@@ -54,6 +54,8 @@ pub(super) struct Links {
     nonces: u64,
     piece_bytes: usize,
     patience_ms: Millis,
+    /// This round has added to the patience already.
+    is_late_round: bool,
     detour_ms: Millis,
     peers: BTreeMap<EdgeId, Peer>,
     pub confirmations: Confirmations,
@@ -117,6 +119,7 @@ impl Links {
             nonces: 0,
             piece_bytes,
             patience_ms: 0,
+            is_late_round: false,
             detour_ms: DETOUR_MS,
             peers: BTreeMap::new(),
             confirmations: Confirmations::default(),
@@ -472,14 +475,30 @@ impl Links {
         self.parcels.is_receiving(edge, topic)
     }
 
+    /// This edge is `delay_ms` late. That must be known before any link is judged: the hellos that it
+    /// has not read would make all seem dead, and each would draw whole vectors of totals from a stand-in.
+    pub fn note_delay(&mut self, delay_ms: Millis, now: Millis) {
+        if delay_ms < DELAY_MAX_MS || std::mem::replace(&mut self.is_late_round, true) {
+            return;
+        }
+        let more_ms = PATIENCE_UP_MS.min(PATIENCE_MAX_MS - self.patience_ms);
+        self.patience_ms += more_ms;
+        for Peer { heard_until, alive_until, needs_us_until, .. } in self.peers.values_mut() {
+            for until in [heard_until, alive_until, needs_us_until] {
+                if now.saturating_sub(delay_ms) < *until {
+                    *until += more_ms;
+                }
+            }
+        }
+    }
+
     /// Begins a round. In the last, this edge was at worst `delay_ms` late with something.
     pub fn on_round(&mut self, delay_ms: Millis, now: Millis) {
         let round_trip_ms = DELAYS_PER_ROUND_TRIP * delay_ms.min(DELAY_MAX_MS);
         self.detour_ms = round_trip_ms.max(self.detour_ms / 2).max(DETOUR_MS);
-        self.patience_ms = match delay_ms >= DELAY_MAX_MS {
-            true => PATIENCE_MAX_MS.min(self.patience_ms + PATIENCE_UP_MS),
-            false => self.patience_ms.saturating_sub(PATIENCE_DOWN_MS),
-        };
+        if !std::mem::take(&mut self.is_late_round) {
+            self.patience_ms = self.patience_ms.saturating_sub(PATIENCE_DOWN_MS);
+        }
         for (to, question) in self.parcels.on_round() {
             self.send(to, question, now);
         }
