@@ -120,7 +120,12 @@ impl CatchUp {
         }
     }
 
-    /// The same, for edits that it does not give one by one.
+    /// Whether a question to `peer` is due or open.
+    pub fn is_asking(&self, peer: EdgeId) -> bool {
+        self.requested.contains(&peer) || self.peers.get(&peer).is_some_and(|it| it.open.is_some())
+    }
+
+    /// As [`Self::request`], for edits that it does not give one by one.
     pub fn request_edits(&mut self, edge: EdgeId) {
         let peer = self.peers.entry(edge).or_default();
         if peer.open.is_none() && self.requested.insert(edge) && peer.lapsed.is_none() {

@@ -9,7 +9,8 @@
 //! Invariants: a call completes only with every edge's word, and the next begins only after that. A
 //! disk that is lost meanwhile begins another epoch, in which no earlier call counts. A promotion does not.
 //!
-//! Cost: at most one question on each link. Calls are paced, whoever wants them.
+//! Cost: at most one question on each link. Calls are paced, whoever wants them. Under load an answer has
+//! nearly whole vectors of totals, so an edge that is short of CPU asks one peer at a time, and rests between.
 
 use std::collections::BTreeMap;
 
@@ -57,6 +58,8 @@ pub(super) struct RollCall {
     /// When the calls so far will have been paid for.
     paid_at: Millis,
     swap_at: Millis,
+    /// When an edge that is slow may ask its next question.
+    ask_at: Millis,
 }
 
 /// How far an edge has come.
@@ -125,6 +128,7 @@ impl RollCall {
             drained_for: None,
             paid_at: 0,
             swap_at: 0,
+            ask_at: 0,
         };
         roll_call.set_charter(charter, disk);
         Ok(roll_call)
@@ -287,7 +291,8 @@ impl RollCall {
             if self.stage.depth == 0 && ledgers.is_drained() {
                 self.stage.depth = 1;
             }
-            self.gather(neighbours, catch_up);
+            let wanted = self.gather(neighbours);
+            self.ask(wanted, catch_up, io);
         }
         // Hellos would tell them too, but a device may be waiting.
         if std::mem::replace(&mut self.announced, self.stage) != self.stage {
@@ -322,12 +327,24 @@ impl RollCall {
         others.map(|(&peer, _)| peer)
     }
 
-    /// Goes as deep as the answers so far allow, and asks those who can give the next ones.
-    fn gather(&mut self, neighbours: &Neighbours, catch_up: &mut CatchUp) {
+    /// A call may take its time, but the hellos, edits and totals that it would crowd out may not.
+    fn ask(&mut self, peers: Vec<EdgeId>, catch_up: &mut CatchUp, io: &Io) {
+        let rest_ms = io.links.slowness_ms();
+        if rest_ms == 0 {
+            peers.into_iter().for_each(|peer| catch_up.request(peer));
+        } else if peers.iter().any(|&peer| catch_up.is_asking(peer)) {
+            self.ask_at = io.now + rest_ms;
+        } else if let Some(&peer) = peers.first().filter(|_| self.ask_at <= io.now) {
+            catch_up.request(peer);
+        }
+    }
+
+    /// Goes as deep as the answers so far allow, and returns the peers who can give the next ones.
+    fn gather(&mut self, neighbours: &Neighbours) -> Vec<EdgeId> {
         let stage = self.stage;
         let is_further = |it: &CallStage| it.epoch == stage.epoch && it.completed > stage.completed;
         if let Some((&peer, _)) = self.peers.iter().find(|(_, it)| is_further(it)) {
-            return catch_up.request(peer);
+            return vec![peer];
         }
         // An edge that keeps no ledger is in no subtree, so it waits for a mate to complete the call.
         while self.stage.depth > 0 && neighbours.keeps_a_ledger {
@@ -335,14 +352,15 @@ impl RollCall {
             if !unheard.is_empty() {
                 let can_answer =
                     |peer: &_| self.peers.get(peer).is_some_and(|it| it.depth_in(stage) >= depth);
-                return unheard.into_iter().filter(can_answer).for_each(|it| catch_up.request(it));
+                return unheard.into_iter().filter(can_answer).collect();
             }
             if neighbours.siblings.iter().all(|it| it.node.level() + 2 <= depth) {
                 self.stage.completed = self.stage.called;
-                return;
+                break;
             }
             self.stage.depth += 1;
         }
+        Vec::new()
     }
 
     /// The peers whose answers it takes to get beyond the present depth.

@@ -188,6 +188,11 @@ impl Links {
         self.detour_ms
     }
 
+    /// How much longer than usual a round trip has lately taken for this edge's own delays, or 0.
+    pub fn slowness_ms(&self) -> Millis {
+        self.detour_ms - DETOUR_MS
+    }
+
     /// How long to wait between looks at deadlines. Those of a late edge are further off, too.
     pub fn poll_ms(&self) -> Millis {
         LATE_POLL_MS.min(POLL_MS * self.detour_ms / DETOUR_MS)
