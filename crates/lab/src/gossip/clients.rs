@@ -7,8 +7,8 @@ use bytes::Bytes;
 use driftwood_flow::{Edit, Key, RelationId, Replica, Row};
 use driftwood_lattice::Lane;
 use driftwood_protocol::{
-    Caller, Cell, Durability, EdgeId, Mark, Request, SyncRequest, Update, Updates, Upload,
-    VersionId, Write,
+    Caller, Cell, Check, Claims, Durability, EdgeId, Mark, Request, SyncRequest, Update, Updates,
+    Upload, VersionId, Write,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use rand_distr::{Distribution, weighted::WeightedAliasIndex};
@@ -39,6 +39,8 @@ impl Load {
     pub const EDITS: Self = Self { edits_per_s: 2, ..Self::IDLE };
     pub const PEAK: Self = Self { syncs_per_s: 5500, ..Self::EDITS };
     pub const STORM: Self = Self { syncs_per_s: 6700, is_storm: true, ..Self::EDITS };
+    /// As in `workloads/scale/split-light.toml`.
+    pub const LIGHT: Self = Self { syncs_per_s: 15, is_storm: true, edits_per_s: 1 };
 
     pub fn times(self, scale: f64) -> Self {
         Self { syncs_per_s: (self.syncs_per_s as f64 * scale) as u64, ..self }
@@ -55,6 +57,8 @@ pub struct Clients {
     by_edge_share: WeightedAliasIndex<f64>,
     small_batches: Vec<Bytes>,
     large_batches: Vec<Bytes>,
+    /// How many of those are drawn. The small ones are a hundred times as many.
+    pool_size: usize,
     /// All that has been written.
     impression_count: u64,
     row_count: usize,
@@ -65,7 +69,12 @@ impl Clients {
     const SMALL: usize = 10;
     const LARGE: usize = 5000;
 
-    pub fn new(cluster: &Cluster, campaigns: usize, seed: u64) -> anyhow::Result<Self> {
+    pub fn new(
+        cluster: &Cluster,
+        campaigns: usize,
+        pool_size: usize,
+        seed: u64,
+    ) -> anyhow::Result<Self> {
         let mut rng = StdRng::seed_from_u64(seed);
         let find = |name| cluster.app.find(name).with_context(|| format!("there is no `{name}`"));
         let impressions = find("impressions")?;
@@ -74,6 +83,7 @@ impl Clients {
         let mut clients = Self {
             small_batches: Vec::new(),
             large_batches: Vec::new(),
+            pool_size,
             by_edge_share: WeightedAliasIndex::new(edge_shares.clone())?,
             campaigns: find("campaigns")?,
             impressions,
@@ -93,8 +103,8 @@ impl Clients {
             let mut draw = || (by_share.sample(&mut self.rng), 1);
             Vec::from_iter((0..count).map(|_| pack(self.impressions, (0..size).map(|_| draw()))))
         };
-        self.small_batches = pool(200_000, Self::SMALL);
-        self.large_batches = pool(2000, Self::LARGE);
+        self.small_batches = pool(100 * self.pool_size, Self::SMALL);
+        self.large_batches = pool(self.pool_size, Self::LARGE);
         Ok(())
     }
 
@@ -178,6 +188,15 @@ impl Clients {
         }
     }
 
+    /// Has a device claim a count that no edge has, which only roll calls of every edge can refute.
+    pub fn claim_too_much(&self, at: EdgeId, cluster: &mut Cluster) {
+        let totals = pack(self.impressions, [(0, 1 << 50)]);
+        let claims = Claims { totals, ..Claims::default() };
+        let check = Some(Box::new(Check { claims, ticket: None }));
+        let request = SyncRequest { check, ..sync_request(Vec::new(), cluster) };
+        cluster.ask(at, Request::Sync(Caller::new("claimant", "operator"), request));
+    }
+
     /// Whether `replica` has every row and impression that was written, and no more.
     pub fn is_all_shown(&self, replica: &Replica) -> bool {
         let campaigns = 0..self.campaign_shares.len() + self.probe_count;
@@ -201,18 +220,7 @@ impl Clients {
         let ledger = cluster.layout.ledgers_of(home).next().expect("each edge keeps a ledger");
         let nonce: u64 = self.rng.random();
         let uploads = vec![Upload { ledger, nonce, base: Mark::default(), updates }];
-        let version = VersionId::first(&cluster.app);
-        let request = SyncRequest {
-            sdk: Default::default(),
-            version,
-            uploads,
-            downloads: Vec::new(),
-            unreflected: Vec::new(),
-            check: None,
-            takes_packs: false,
-            relay: Default::default(),
-            saved_under: None,
-        };
+        let request = sync_request(uploads, cluster);
         let caller = Caller::new(&nonce.to_string(), role);
         cluster.ask(at, Request::Sync(caller, request));
     }
@@ -226,6 +234,21 @@ impl Clients {
         self.row_count += count;
         let caller = Caller::new("operator", "operator");
         cluster.ask(at, Request::Write(caller, writes, Durability::Safe));
+    }
+}
+
+fn sync_request(uploads: Vec<Upload>, cluster: &Cluster) -> SyncRequest {
+    let version = VersionId::first(&cluster.app);
+    SyncRequest {
+        sdk: Default::default(),
+        version,
+        uploads,
+        downloads: Vec::new(),
+        unreflected: Vec::new(),
+        check: None,
+        takes_packs: false,
+        relay: Default::default(),
+        saved_under: None,
     }
 }
 

@@ -21,11 +21,18 @@ const FRAME_BYTES: usize = 4;
 const RECORD_BYTES: usize = 22;
 /// Edges start at different moments within this, so that their rounds are not in phase.
 const STAGGER_MS: Millis = 1000;
+/// What a turn, a packet either way, and a kilobyte sent, received or stored count as work, in
+/// microseconds. A real edge paid about this, among a thousand on one machine.
+const TURN_US: u64 = 250;
+const PACKET_US: u64 = 90;
+const KILOBYTE_US: u64 = 60;
 
 pub struct Cluster {
     pub now: Millis,
     pub app: Arc<App>,
     pub layout: Layout,
+    /// How much work each edge can do in a second. Without a bound, a turn takes no time.
+    pub work_ms_per_s: Option<u64>,
     tuning: Tuning,
     seats: Vec<Seat>,
     rng: StdRng,
@@ -37,7 +44,15 @@ struct Seat {
     starts_at: Millis,
     disk: Disk,
     side: u16,
-    messages: Vec<(EdgeId, Bytes)>,
+    /// Each with the time at which it came.
+    messages: Vec<(EdgeId, Bytes, Millis)>,
+    /// What its last turn has put out, and when that turn ends.
+    outputs: Vec<Output>,
+    busy_until: Millis,
+    /// Until when routine messages wait.
+    dozes_until: Millis,
+    /// The work that has taken no time yet.
+    owed_us: u64,
     requests: Vec<Request>,
     request_count: u64,
 }
@@ -51,6 +66,9 @@ pub struct Meter {
     pub disk_bytes: u64,
     pub commits: u64,
     pub cpu_ns: u64,
+    pub turns: u64,
+    /// Unlike the CPU time, this is the same on every machine.
+    pub work_us: u64,
 }
 
 #[derive(Default)]
@@ -64,8 +82,8 @@ impl Cluster {
     pub fn start(edges: u16, tuning: Tuning, seed: u64) -> anyhow::Result<Self> {
         let (app, layout) = (Arc::new(App::from_sql(APP_SQL)?), Layout::for_edges(edges));
         let seats = (0..edges).map(|_| Seat::default()).collect();
-        let mut cluster =
-            Self { now: 0, app, layout, tuning, seats, rng: StdRng::seed_from_u64(seed) };
+        let rng = StdRng::seed_from_u64(seed);
+        let mut cluster = Self { now: 0, app, layout, work_ms_per_s: None, tuning, seats, rng };
         cluster.heal()?;
         Ok(cluster)
     }
@@ -77,7 +95,7 @@ impl Cluster {
 
     pub fn kill(&mut self, share: f64) {
         let doomed = self.seats.iter_mut().filter(|_| self.rng.random_bool(share));
-        doomed.for_each(|seat| seat.edge = None);
+        doomed.for_each(|seat| (seat.edge, seat.outputs) = (None, Vec::new()));
     }
 
     /// Ends any split, and starts the edges that are down.
@@ -121,6 +139,12 @@ impl Cluster {
         seats.filter_map(|seat| seat.edge.as_ref().map(Edge::replica))
     }
 
+    /// How often each running edge has noted `event`.
+    pub fn noted(&self, event: &str) -> impl Iterator<Item = u64> {
+        let edges = self.seats.iter().filter_map(|seat| seat.edge.as_ref());
+        edges.map(move |edge| edge.status(self.now).events.get(event).copied().unwrap_or(0))
+    }
+
     /// Those of the edges that are up.
     pub fn take_meters(&mut self) -> Vec<Meter> {
         let take =
@@ -129,7 +153,8 @@ impl Cluster {
     }
 
     pub fn step(&mut self) -> anyhow::Result<()> {
-        let outputs: Vec<_> = self.seats.par_iter_mut().map(|seat| seat.turn(self.now)).collect();
+        let step = |seat: &mut Seat| seat.step(self.work_ms_per_s, self.now);
+        let outputs: Vec<_> = self.seats.par_iter_mut().map(step).collect();
         self.now += STEP_MS;
         for (from, outputs) in (0..).map(EdgeId).zip(outputs) {
             let (side, mut reached) = (self.seats[usize::from(from.0)].side, BTreeSet::new());
@@ -138,7 +163,7 @@ impl Cluster {
                     Output::Send { to, message, is_batches, .. } if self.is_up(to) => {
                         let seat = &mut self.seats[usize::from(to.0)];
                         if seat.side == side {
-                            seat.receive(from, message, is_batches, reached.insert(to));
+                            seat.receive(from, message, is_batches, reached.insert(to), self.now);
                         }
                     }
                     Output::Reply { response: Err(refusal), .. } => bail!("edge {from}: {refusal}"),
@@ -151,30 +176,73 @@ impl Cluster {
 }
 
 impl Seat {
-    fn receive(&mut self, from: EdgeId, message: Bytes, is_batches: bool, begins_packet: bool) {
+    fn receive(
+        &mut self,
+        from: EdgeId,
+        message: Bytes,
+        is_batches: bool,
+        begins_packet: bool,
+        now: Millis,
+    ) {
         let meter = &mut self.disk.meter;
         let records = usize::from(begins_packet) + message.len() / (16 << 10);
         let payload_bytes = if is_batches { 0 } else { message.len() };
         meter.gossip_bytes += (payload_bytes + FRAME_BYTES + records * RECORD_BYTES) as u64;
         meter.packets += u64::from(begins_packet);
-        self.messages.push((from, message));
+        self.owed_us += PACKET_US * u64::from(begins_packet);
+        self.messages.push((from, message, now));
     }
 
-    fn turn(&mut self, now: Millis) -> Vec<Output> {
-        let Self { disk, messages, requests, .. } = self;
-        let has_events = !messages.is_empty() || !requests.is_empty();
-        let is_due = |edge: &&mut Edge| has_events || edge.next_timer().max(self.starts_at) <= now;
-        let Some(edge) = self.edge.as_mut().filter(is_due) else { return Vec::new() };
-        let began_ns = cpu_ns();
-        messages.drain(..).for_each(|(from, bytes)| edge.handle_message(now, disk, from, bytes));
-        for request in requests.drain(..) {
+    /// Gives what a turn has put out, once that turn has had its time.
+    fn step(&mut self, work_ms_per_s: Option<u64>, now: Millis) -> Vec<Output> {
+        if self.busy_until < now + STEP_MS && self.outputs.is_empty() && self.is_due(now) {
+            self.turn(now);
+            let work_us = std::mem::take(&mut self.owed_us);
+            self.disk.meter.work_us += work_us;
+            self.busy_until =
+                self.busy_until.max(now) + work_ms_per_s.map_or(0, |rate| work_us / rate);
+        }
+        match self.busy_until < now + STEP_MS {
+            true => std::mem::take(&mut self.outputs),
+            false => Vec::new(),
+        }
+    }
+
+    fn is_due(&self, now: Millis) -> bool {
+        let Some(edge) = &self.edge else { return false };
+        let cannot_wait = |message: &Bytes| self.dozes_until <= now || !Edge::is_routine(message);
+        edge.next_timer().max(self.starts_at) <= now
+            || !self.requests.is_empty()
+            || self.messages.iter().any(|(_, message, _)| cannot_wait(message))
+    }
+
+    fn turn(&mut self, now: Millis) {
+        let Self { edge: Some(edge), disk, .. } = self else { return };
+        let (began_ns, stored_before, mut bytes) = (cpu_ns(), disk.meter.disk_bytes, 0);
+        for (from, message, came_at) in self.messages.drain(..) {
+            let dozed_ms = self.dozes_until.min(now).saturating_sub(came_at.max(self.busy_until));
+            bytes += message.len() as u64;
+            edge.note_delay(now - dozed_ms, now - dozed_ms - came_at);
+            edge.handle_message(now - dozed_ms, disk, from, message);
+        }
+        for request in self.requests.drain(..) {
             self.request_count += 1;
             edge.handle_request(now, disk, RequestId(self.request_count), request);
         }
-        let outputs = edge.flush(now, disk);
+        self.outputs = edge.flush(now, disk);
+        self.dozes_until = now + edge.doze_ms(now);
         disk.meter.commits += u64::from(std::mem::take(&mut disk.has_written));
         disk.meter.cpu_ns += cpu_ns() - began_ns;
-        outputs
+        disk.meter.turns += 1;
+        let mut peers = BTreeSet::new();
+        for output in &self.outputs {
+            if let Output::Send { to, message, .. } = output {
+                peers.insert(to);
+                bytes += message.len() as u64;
+            }
+        }
+        bytes += disk.meter.disk_bytes - stored_before;
+        self.owed_us += TURN_US + PACKET_US * peers.len() as u64 + KILOBYTE_US * bytes / 1000;
     }
 }
 

@@ -8,10 +8,10 @@ mod clients;
 mod cluster;
 mod probes;
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, num::NonZeroU64};
 
 use anyhow::ensure;
-use driftwood_protocol::{Millis, Tuning};
+use driftwood_protocol::{EdgeId, Millis, Tuning};
 use serde::Serialize;
 
 use self::{
@@ -28,6 +28,9 @@ const STORM_WARM_UP_MS: Millis = 8000;
 const SETTLE_MS: Millis = 15_000;
 /// The promise.
 const AGREE_MAX_MS: Millis = 60_000;
+/// A device's check waits for so many roll calls. Starved edges are given this long for them.
+const TICKET_CALLS: u64 = 3;
+const CALLS_MAX_MS: Millis = 120_000;
 
 /// The options of `driftwood-lab gossip`.
 #[derive(Debug, clap::Args)]
@@ -64,6 +67,11 @@ pub struct Options {
     #[arg(long)]
     steady: bool,
 
+    /// Plays only a light load through a split, with a roll call as it heals, among edges that can do so
+    /// many milliseconds of work a second. Work is priced by turns, packets and bytes, and not timed.
+    #[arg(long, value_name = "MS", conflicts_with = "steady")]
+    starved: Option<NonZeroU64>,
+
     /// Seeds every draw.
     #[arg(long, value_name = "S", default_value_t = 1)]
     seed: u64,
@@ -80,6 +88,8 @@ struct Report {
     agree_s: BTreeMap<&'static str, f64>,
     /// The share of one side's edges that showed one more impression, after a split in the storm.
     counting_share: Option<f64>,
+    /// From the healing until every edge had joined the last roll call that a device wanted.
+    roll_calls_s: Option<f64>,
 }
 
 /// Rates are for one edge and one second, averaged over the edges.
@@ -90,6 +100,8 @@ struct Phase {
     packets: f64,
     disk_bytes: f64,
     commits: f64,
+    turns: f64,
+    work_ms: f64,
     core_cpu_ms: f64,
     total_lag_median_ms: Option<Millis>,
     total_lag_max_ms: Option<Millis>,
@@ -111,28 +123,17 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         tuning.busy_totals = usize::MAX;
     }
     let cluster = Cluster::start(options.edges, tuning, options.seed)?;
-    let clients = Clients::new(&cluster, options.campaigns, options.seed)?;
+    let pool_size = if options.starved.is_some() { 50 } else { 2000 };
+    let clients = Clients::new(&cluster, options.campaigns, pool_size, options.seed)?;
     let mut run = Run { cluster, clients, probes: Probes::default() };
     let (mut report, phase_ms) = (Report::default(), 1000 * options.seconds);
 
     run.agree()?;
     run.clients.write_history(options.rows, &mut run.cluster);
     run.agree()?;
-    let [peak, storm] = [Load::PEAK, Load::STORM].map(|it| it.times(options.scale));
-    for (name, load) in [("idle", Load::IDLE), ("edits", Load::EDITS), ("peak", peak)] {
-        run.play(load, WARM_UP_MS)?;
-        report.phases.insert(name, run.measure(load, phase_ms)?);
-        run.agree()?;
-    }
-    run.play(storm, STORM_WARM_UP_MS)?;
-    report.phases.insert("storm", run.measure(storm, phase_ms)?);
-    if options.steady {
-        run.agree()?;
-    } else {
-        run.disturb(storm, phase_ms, &mut report)?;
-        for (name, sides) in [("split_in_two", 2), ("split_in_ten", 10)] {
-            report.agree_s.insert(name, run.split(sides, peak, phase_ms)? as f64 / 1000.0);
-        }
+    match options.starved {
+        Some(work_ms) => run.starve(work_ms.get(), options.scale, phase_ms, &mut report)?,
+        None => run.play_all(options, phase_ms, &mut report)?,
     }
 
     println!("{} edges, fan-out {}\n\n{report}", options.edges, options.fan_out);
@@ -143,6 +144,61 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
 }
 
 impl Run {
+    fn play_all(
+        &mut self,
+        options: &Options,
+        phase_ms: Millis,
+        report: &mut Report,
+    ) -> anyhow::Result<()> {
+        let [peak, storm] = [Load::PEAK, Load::STORM].map(|it| it.times(options.scale));
+        for (name, load) in [("idle", Load::IDLE), ("edits", Load::EDITS), ("peak", peak)] {
+            self.play(load, WARM_UP_MS)?;
+            report.phases.insert(name, self.measure(load, phase_ms)?);
+            self.agree()?;
+        }
+        self.play(storm, STORM_WARM_UP_MS)?;
+        report.phases.insert("storm", self.measure(storm, phase_ms)?);
+        if options.steady {
+            self.agree()?;
+        } else {
+            self.disturb(storm, phase_ms, report)?;
+            for (name, sides) in [("split_in_two", 2), ("split_in_ten", 10)] {
+                report.agree_s.insert(name, self.split(sides, peak, phase_ms)? as f64 / 1000.0);
+            }
+        }
+        Ok(())
+    }
+
+    fn starve(
+        &mut self,
+        work_ms_per_s: u64,
+        scale: f64,
+        phase_ms: Millis,
+        report: &mut Report,
+    ) -> anyhow::Result<()> {
+        let load = Load::LIGHT.times(scale);
+        self.play(load, WARM_UP_MS)?;
+        self.cluster.work_ms_per_s = Some(work_ms_per_s);
+        report.phases.insert("calm", self.measure(load, phase_ms)?);
+        self.cluster.split(2);
+        self.play(load, SETTLE_MS)?;
+        report.phases.insert("split", self.measure(load, phase_ms)?);
+        self.cluster.heal()?;
+        let healed_at = self.cluster.now;
+        self.clients.claim_too_much(EdgeId(0), &mut self.cluster);
+        report.phases.insert("split_healing", self.measure(load, phase_ms)?);
+        while self.cluster.noted("roll_calls").any(|calls| calls < TICKET_CALLS) {
+            ensure!(
+                self.cluster.now - healed_at < CALLS_MAX_MS,
+                "the roll calls do not end:\n{report}"
+            );
+            self.play(load, 1000)?;
+        }
+        report.roll_calls_s = Some((self.cluster.now - healed_at) as f64 / 1000.0);
+        report.agree_s.insert("split", self.agree()? as f64 / 1000.0);
+        Ok(())
+    }
+
     fn play(&mut self, load: Load, length_ms: Millis) -> anyhow::Result<()> {
         let end = self.cluster.now + length_ms;
         while self.cluster.now < end {
@@ -172,6 +228,8 @@ impl Run {
             packets: mean(|meter| meter.packets),
             disk_bytes: mean(|meter| meter.disk_bytes),
             commits: mean(|meter| meter.commits),
+            turns: mean(|meter| meter.turns),
+            work_ms: mean(|meter| meter.work_us) / 1e3,
             core_cpu_ms: mean(|meter| meter.cpu_ns) / 1e6,
             total_lag_median_ms: probes.total_lag_ms(50),
             total_lag_max_ms: probes.total_lag_ms(100),
@@ -237,14 +295,16 @@ impl Run {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "for an edge, each second{:>96}", "lag of totals and edits, ms")?;
-        write!(f, "{:12}", "")?;
+        writeln!(f, "for an edge, each second{:>122}", "lag of totals and edits, ms")?;
+        write!(f, "{:14}", "")?;
         let titles = [
             "gossip B",
             "(busiest)",
             "packets",
             "disk B",
             "commits",
+            "turns",
+            "work ms",
             "core ms",
             "median",
             "latest",
@@ -254,8 +314,9 @@ impl fmt::Display for Report {
         titles.iter().try_for_each(|title| write!(f, "{title:>12}"))?;
         for (name, phase) in &self.phases {
             let Phase { gossip_bytes, gossip_bytes_max, packets, disk_bytes, commits, .. } = phase;
-            write!(f, "\n{name:12}{gossip_bytes:12.0}{gossip_bytes_max:12.0}{packets:12.1}")?;
-            write!(f, "{disk_bytes:12.0}{commits:12.1}{:12.2}", phase.core_cpu_ms)?;
+            write!(f, "\n{name:14}{gossip_bytes:12.0}{gossip_bytes_max:12.0}{packets:12.1}")?;
+            write!(f, "{disk_bytes:12.0}{commits:12.1}{:12.1}", phase.turns)?;
+            write!(f, "{:12.1}{:12.2}", phase.work_ms, phase.core_cpu_ms)?;
             for lag_ms in [phase.total_lag_median_ms, phase.total_lag_max_ms, phase.edit_lag_max_ms]
             {
                 write!(f, "{:>12}", lag_ms.map_or("-".into(), |ms| ms.to_string()))?;
@@ -265,6 +326,9 @@ impl fmt::Display for Report {
         writeln!(f)?;
         if let Some(share) = self.counting_share {
             write!(f, "\nstorm_split: {:.1}% of one side went on counting", 100.0 * share)?;
+        }
+        if let Some(s) = self.roll_calls_s {
+            write!(f, "\nroll calls: the last had reached every edge after {s:.0} s")?;
         }
         self.agree_s.iter().try_for_each(|(name, s)| write!(f, "\n{name}: exact after {s:.1} s"))
     }
