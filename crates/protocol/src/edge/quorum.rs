@@ -69,6 +69,8 @@ pub(super) struct Quorum {
     noted_by: BTreeSet<EdgeId>,
     /// What a mate must have before it notes them.
     edits: Option<DotSet>,
+    /// The edges that it would have left out in the last round, if it was slow then.
+    proposed: BTreeSet<EdgeId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -282,7 +284,13 @@ impl Quorum {
         // successor which does without the mate does not count on it either.
         let away = Vec::from_iter(self.mates.intersection(&left_out).copied());
         left_out.extend(away.into_iter().flat_map(|mate| self.told_to(mate)));
-        if left_out != own.left_out {
+        // In a large split, word of outsiders changes in every round for a while, and each change costs
+        // three edges a commit. A slow edge lets it settle.
+        let mut changed = left_out.symmetric_difference(&own.left_out);
+        let is_settling = io.links.slowness_ms() > 0
+            && !changed.any(|it| self.members.contains(it))
+            && std::mem::replace(&mut self.proposed, left_out.clone()) != left_out;
+        if left_out != own.left_out && !is_settling {
             self.announce(Absences { version: own.version.saturating_add(1), left_out }, io);
         }
 

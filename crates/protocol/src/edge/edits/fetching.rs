@@ -23,6 +23,9 @@ use crate::{
     },
 };
 
+/// A slow edge repeats all its news to about this many links in a round.
+const TOLD_PER_ROUND: usize = 6;
+
 /// A peer, as somewhere to get edits from.
 #[derive(Default)]
 pub(super) struct Source {
@@ -30,8 +33,8 @@ pub(super) struct Source {
     asked: Option<(DotSet, Millis)>,
     /// An answer that waits for earlier edits.
     early: Option<Fetched>,
-    /// Its last hello had another digest. One may be chance: an edit was on its way.
-    differed: bool,
+    /// How many of its hellos in a row have had another digest. One may be chance: an edit was on its way.
+    differed: usize,
 }
 
 struct Fetched {
@@ -46,19 +49,23 @@ struct Fetched {
 impl Source {
     /// The peer has sent all that it had. It may have announced more since it made that answer.
     pub fn note_answered(&mut self) {
-        (self.asked, self.early, self.differed) = (None, None, false);
+        (self.asked, self.early, self.differed) = (None, None, 0);
     }
 }
 
 impl Edits {
     pub fn on_hello(&mut self, from: EdgeId, digest: u64, is_first: bool, io: &mut Io) {
         let differs = digest != self.digest();
-        let differed =
-            std::mem::replace(&mut self.sources.entry(from).or_default().differed, differs);
+        let differed = &mut self.sources.entry(from).or_default().differed;
+        *differed = if differs { differed.saturating_add(1) } else { 0 };
+        // Among slow edges some edit is always on its way, so all digests differ. Its links take turns then.
+        let is_slow = io.links.slowness_ms() > 0;
+        let period = if is_slow { 1 + io.links.alive(io.now).count() / TOLD_PER_ROUND } else { 1 };
+        let is_due = differed.checked_sub(2).is_some_and(|it| it.is_multiple_of(period));
         if !differs {
             io.links.confirmations.note(from, Written::Edits(self.seen()));
         }
-        if differs && (differed || is_first) {
+        if differs && (is_due || is_first) {
             io.send(from, Message::News(self.seen().clone()));
         } else if !differs && !self.lone.is_empty() {
             self.confirm(&self.seen().clone(), io.disk);

@@ -56,11 +56,14 @@ impl Silences {
 
     fn review_unlisted(&mut self, neighbours: &Neighbours, links: &Links, now: Millis) {
         self.unlisted_reports.retain(|&peer, _| links.is_heard(peer, now));
-        let reports = Vec::from_iter(self.unlisted_reports.values().filter(|it| !it.is_empty()));
-        let reported = neighbours.members.iter().chain(&neighbours.outsiders).filter_map(|&edge| {
-            let hops = reports.iter().filter_map(|it| it.get(usize::from(edge.0))).max()?;
-            Some((edge, hops.checked_sub(1)?))
-        });
+        let mut most = Vec::<u8>::new();
+        for report in self.unlisted_reports.values() {
+            most.resize(most.len().max(report.len()), 0);
+            most.iter_mut().zip(report.iter()).for_each(|(most, &hops)| *most = hops.max(*most));
+        }
+        let others = neighbours.members.iter().chain(&neighbours.outsiders);
+        let reported =
+            others.filter_map(|&edge| Some((edge, most.get(usize::from(edge.0))?.checked_sub(1)?)));
         // If a whole subtree is dead, so may be all that had a link to one of its edges.
         let unreached = neighbours.siblings.iter().filter(|it| neighbours.has_given_up(it));
         let unreached = unreached.flat_map(|it| &it.edges).map(|&edge| (edge, neighbours.hops));
