@@ -36,8 +36,8 @@ const PATIENCE_ROUNDS: u32 = 5;
 const LAPSE_ROUNDS: u32 = 4;
 /// The hops of an edge that is not in doubt, or has the state of one that is not.
 const WHOLE: u8 = u8::MAX;
-/// The pace of the totals that edits bring along.
-const TOTALS_PER_MS: usize = 100;
+/// The pace of the totals that edits bring along, and of a roll call at a slow edge.
+pub(super) const TOTALS_PER_MS: usize = 100;
 /// What a question may draw.
 const REPLIES: [Topic; 2] = [Topic::Page, Topic::Answer];
 
@@ -521,6 +521,8 @@ impl CatchUp {
                 self.is_founding = false;
             }
         }
+        let totals: usize = answer.totals.iter().map(|(_, entries)| entries.capacity()).sum();
+        state.roll_call.note_totals(totals);
         state.roll_call.on_answer(from, answer.roll_call, io.disk);
         for batch in &answer.carried {
             state.ledgers.take(batch, &batch.updates()?, Some(from), &mut state.tree, io);
@@ -560,7 +562,6 @@ impl CatchUp {
         peer.rests_until = io.now + if must_ask_again { RETRY_MS } else { RETRY_MS / 20 };
         if needs_totals {
             // In a storm nearly all totals differ, and a client that writes in order must not have them sent without pause.
-            let totals: usize = answer.totals.iter().map(|(_, entries)| entries.capacity()).sum();
             peer.rests_until += RETRY_MS.min((totals / TOTALS_PER_MS) as Millis);
         }
         Ok(())

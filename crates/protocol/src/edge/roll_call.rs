@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Io,
-    catch_up::CatchUp,
+    catch_up::{CatchUp, TOTALS_PER_MS},
     disk_incarnations::DiskIncarnations,
     identity::Identity,
     ledger::Ledgers,
@@ -35,6 +35,8 @@ const TICKET_CALLS: u64 = 3;
 const PACE_PER_LINK_MS: u64 = 500;
 /// So many calls may follow each other at once.
 const BURST_CALLS: u64 = 3 * TICKET_CALLS;
+/// An edge that has been slow spares its CPU for this long: it is not slow only while it does.
+const SPARING_MS: Millis = 60_000;
 
 pub(super) struct RollCall {
     seat: EdgeId,
@@ -58,8 +60,10 @@ pub(super) struct RollCall {
     /// When the calls so far will have been paid for.
     paid_at: Millis,
     swap_at: Millis,
-    /// When an edge that is slow may ask its next question.
-    ask_at: Millis,
+    /// Until when it asks one question at a time, when it last had one open, and how many totals the last answer had.
+    sparing_until: Millis,
+    asked_at: Millis,
+    answered_totals: usize,
 }
 
 /// How far an edge has come.
@@ -128,7 +132,9 @@ impl RollCall {
             drained_for: None,
             paid_at: 0,
             swap_at: 0,
-            ask_at: 0,
+            sparing_until: 0,
+            asked_at: 0,
+            answered_totals: 0,
         };
         roll_call.set_charter(charter, disk);
         Ok(roll_call)
@@ -245,6 +251,11 @@ impl RollCall {
         }
     }
 
+    /// An answer to any question has brought so many totals.
+    pub fn note_totals(&mut self, totals: usize) {
+        self.answered_totals = totals;
+    }
+
     fn join(&mut self, call: u64, disk: &mut dyn Storage) {
         (self.stage.called, self.stage.depth) = (call, 0);
         self.answers.clear();
@@ -268,6 +279,9 @@ impl RollCall {
     ) {
         self.peers.retain(|&peer, _| io.links.is_heard(peer, io.now));
         self.swap_disk_incarnations(io);
+        if io.links.slowness_ms() > 0 {
+            self.sparing_until = io.now + SPARING_MS;
+        }
         let pace_ms =
             PACE_PER_LINK_MS * (neighbours.mates.len() + neighbours.siblings.len()) as u64;
         // Every edge pays for every call, but only the one that begins it can wait until it is
@@ -329,12 +343,13 @@ impl RollCall {
 
     /// A call may take its time, but the hellos, edits and totals that it would crowd out may not.
     fn ask(&mut self, peers: Vec<EdgeId>, catch_up: &mut CatchUp, io: &Io) {
-        let rest_ms = io.links.slowness_ms();
-        if rest_ms == 0 {
+        let rest_ms = io.links.slowness_ms() + (self.answered_totals / TOTALS_PER_MS) as Millis;
+        if self.sparing_until <= io.now {
             peers.into_iter().for_each(|peer| catch_up.request(peer));
         } else if peers.iter().any(|&peer| catch_up.is_asking(peer)) {
-            self.ask_at = io.now + rest_ms;
-        } else if let Some(&peer) = peers.first().filter(|_| self.ask_at <= io.now) {
+            self.asked_at = io.now;
+        } else if let Some(&peer) = peers.first().filter(|_| self.asked_at + rest_ms <= io.now) {
+            self.asked_at = io.now;
             catch_up.request(peer);
         }
     }
