@@ -6,4 +6,5 @@ mod doctored;
 mod machine_faults;
 mod model;
 mod phone;
+mod starved;
 mod workload;
