@@ -567,6 +567,9 @@ impl Device {
         session: &mut Session,
         epoch: Epoch,
     ) -> Result<bool, DeviceError> {
+        if download::erased_levels::take_need_of_check(disk) {
+            self.losses.epoch = None;
+        }
         if matches!(session.checking, Checking::NotBegun)
             && !self.losses.is_resetting()
             && let Some((levels, unchecked)) = self.levels_to_check(disk)?

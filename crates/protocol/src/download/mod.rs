@@ -35,7 +35,7 @@ pub use publisher::Publisher;
 pub(crate) use request::abridge;
 pub use request::{Cursor, Request};
 pub use subscriptions::{Offer, Progress, Subscriptions};
-pub(crate) use subscriptions::{migrate_views, recall, set_lengths};
+pub(crate) use subscriptions::{erased_levels, migrate_views, recall, set_lengths};
 
 /// A piece that cannot be used. Nothing has changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -9,7 +9,7 @@ use std::ops::Range;
 use driftwood_flow::{Edition, RelationId};
 use serde::{Deserialize, Serialize};
 
-use super::{basis::Basis, slice::Slice, source, withdrawn::Withdrawn};
+use super::{basis::Basis, erased_levels, slice::Slice, source, withdrawn::Withdrawn};
 use crate::{
     OpenError, Storage,
     download::{Cursor, DownloadError, DownloadState, Piece, Request},
@@ -195,6 +195,7 @@ impl Archive {
         disk.delete_prefix(&Space::Views.key(&[PIECES, &self.relation.0.to_be_bytes()]));
         disk.delete(&self.head_key());
         source::erase(disk, self.relation);
+        erased_levels::erase(disk, self.relation);
         OldOverlay::erase(disk, self.relation);
         Withdrawn::erase(disk, self.relation);
         Slice::erase(disk, self.relation);

@@ -2,7 +2,7 @@
 
 use driftwood_flow::{Calendar, Key, RelationId};
 
-use super::{Subscriptions, set_lengths, slice::Slice, source};
+use super::{Subscriptions, erased_levels, set_lengths, slice::Slice, source};
 use crate::{OpenError, Storage, storage::Space, stored};
 
 const CALENDAR: &[u8] = &[21];
@@ -19,6 +19,7 @@ impl Subscriptions {
         disk.put(&Space::Views.key(&[CALENDAR]), &stored::encode(&calendar));
         self.holder.set_calendar(calendar);
         set_lengths::erase_closed(disk, &self.holder);
+        erased_levels::erase_closed(disk, &self.holder);
         let is_closed = |(tally, key): &(RelationId, Key)| self.holder.has_closed(*tally, key);
         self.erased.retain(|place, _| !is_closed(place));
         for &relation in self.each.keys() {

@@ -3,6 +3,7 @@
 mod archive;
 mod basis;
 mod days;
+pub(crate) mod erased_levels;
 mod inquiry;
 mod keys_read;
 mod migration;
@@ -27,7 +28,10 @@ use driftwood_lattice::{DotSet, Lattice, Level};
 pub use self::inquiry::Offer;
 pub(crate) use self::migration::migrate_views;
 use self::{
-    archive::Archive, keys_read::KeysRead, recall::Recalled, slice::Levels,
+    archive::Archive,
+    keys_read::KeysRead,
+    recall::{Needed, Recalled},
+    slice::Levels,
     subscription::Subscription,
 };
 use super::{DownloadError, Request};
@@ -51,7 +55,7 @@ pub struct Subscriptions {
     version: Option<Version>,
     /// Those of the device's token.
     claims: Claims,
-    /// The levels of earlier claims' slices. They have left the disk, but a holder cannot forget.
+    /// The levels of earlier claims' slices. The disk has them only [by hash](erased_levels), but a holder cannot forget.
     erased: Levels,
     /// The edge that has sent the last pieces lacks `version`.
     edge_lacks_file: bool,
@@ -180,11 +184,23 @@ impl Subscriptions {
     /// the next start would go back.
     fn keep_levels_in_use(&mut self, disk: &mut dyn Storage) {
         self.recall(disk, Self::needed);
-        for levels in Vec::from_iter(self.each.values_mut().map(Subscription::take_erased)) {
-            self.keep_lengths(disk, &levels);
-            for (place, level) in levels {
-                self.erased.entry(place).or_default().merge(&level);
+        let erased = Vec::from_iter(self.each.iter_mut().map(|(&id, it)| (id, it.take_erased())));
+        for (relation, levels) in &erased {
+            self.keep_lengths(disk, levels);
+            erased_levels::keep(disk, *relation, levels);
+        }
+        let found = erased_levels::find(disk, &self.holder, || {
+            let mut needed = Needed::default();
+            for (&relation, slice) in self.each.iter().filter(|(_, it)| it.is_sliced()) {
+                let keys = slice.keys_read(&self.holder);
+                let sent = self.holder.state(relation).bounds().keys();
+                needed.keys.extend(sent.filter(|it| keys.contains(it)).cloned());
+                keys.add_to(&mut needed);
             }
+            needed.keys
+        });
+        for (place, level) in erased.into_iter().flat_map(|(_, levels)| levels).chain(found) {
+            self.erased.entry(place).or_default().merge(&level);
         }
         for subscription in self.each.values_mut().filter(|_| !self.erased.is_empty()) {
             subscription.keep_levels(disk, &mut self.holder, &self.erased);
@@ -250,6 +266,7 @@ impl Subscriptions {
     /// Forgets what `relation` has kept of the states that its present one replaced. Open again.
     pub fn forget_earlier(&self, disk: &mut dyn Storage, relation: RelationId) {
         source::forget_levels(disk, relation);
+        erased_levels::erase_all(disk);
     }
 
     /// Has an edge of another edition asked for its removals from the first, since it may have made more.

@@ -57,18 +57,36 @@ fn a_key_outside_the_slice_does_not_make_every_sync_check_again() {
 }
 
 #[test]
-#[should_panic(expected = "a capped ad is back")]
-fn known_issue_a_phone_that_returns_to_earlier_claims_has_forgotten_their_counts() {
-    let (mut cluster, mut player) = (Cluster::targeted(3, 1..3, 3..4), Player::of(&["chess"]));
-    cluster.cut_off.insert(2);
-    cluster.count_at(0, 1, 100);
-    for (game, seat, ads) in [("chess", 0, [2]), ("go", 0, [3])] {
-        player.switch_to(&[game]);
-        player.sync(&mut cluster, seat);
-        assert_eq!(player.ads(), ads);
+fn a_phone_that_returns_to_earlier_claims_remembers_their_counts() {
+    for (games, ads) in [(&["chess"][..], &[2][..]), (&["chess", "go"], &[2, 3])] {
+        let (mut cluster, mut player) = (Cluster::targeted(3, 1..3, 3..4), Player::of(&["chess"]));
+        cluster.cut_off.insert(2);
+        cluster.count_at(0, 1, 100);
+        for (game, seat, ads) in [("chess", 0, [2]), ("go", 0, [3])] {
+            player.switch_to(&[game]);
+            player.sync(&mut cluster, seat);
+            assert_eq!(player.ads(), ads);
+        }
+        player.restart();
+        assert_eq!(player.count(1), 0, "the erased count shows");
+        player.switch_to(games);
+        player.sync(&mut cluster, 2);
+        assert_eq!(player.ads(), ads, "a capped ad is back");
+        player.restart();
+        assert_eq!(player.ads(), ads, "a capped ad is back");
     }
-    player.restart();
-    player.switch_to(&["chess"]);
-    player.sync(&mut cluster, 2);
-    assert!(!player.ads().contains(&1), "a capped ad is back");
+}
+
+#[test]
+fn a_lost_count_of_earlier_claims_is_found_when_they_come_back() {
+    let (mut cluster, mut player) = after_losing(|cluster| cluster.count_at(0, 1, 100));
+    for (game, ads, resets) in [("go", vec![3], 0), ("chess", vec![1, 2], 1)] {
+        player.switch_to(&[game]);
+        // The first sync erases the count before any check has claimed it.
+        let mut session = player.device.begin_sync();
+        while player.ads() != ads && player.step(&mut cluster, 2, &mut session).is_none() {}
+        player.restart();
+        assert!(player.sync(&mut cluster, 2).current);
+        assert_eq!((player.ads(), player.device.resets()), (ads, resets));
+    }
 }
