@@ -240,6 +240,7 @@ impl State {
     /// The core, at the clock's date.
     fn take_core(&mut self) -> Result<Box<Core>, Error> {
         let mut core = self.take_or_load_core()?;
+        core.set_uptime(self.store.as_ref().and_then(Store::uptime));
         if core.uses_days() {
             self.unwatched
                 .take()

@@ -119,6 +119,8 @@ pub struct SyncReply {
     pub agreed_date: Option<driftwood_flow::Date>,
     /// The edge's own clock says that this is today, and so have most others within seconds.
     pub is_date_confirmed: bool,
+    /// The edge's clock, in seconds since 1970. Only with `agreed_date`.
+    pub unix_s: Option<i64>,
     /// Differs between edges, and after a restart. A run that has shown an update goes on showing it.
     pub run: u64,
     /// The edge's version, unless that is the one that the device has.

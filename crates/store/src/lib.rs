@@ -4,6 +4,7 @@
 //! devices both use it.
 
 mod birthmark;
+mod boot;
 mod database;
 mod error;
 mod folder;

@@ -14,7 +14,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use driftwood_protocol::{OpenError, STORAGE_VERSION, Start, Storage, migrate};
+use driftwood_protocol::{OpenError, STORAGE_VERSION, Start, Storage, device::Uptime, migrate};
 
 use crate::database::{Database, FILE_NAME, Visit};
 use crate::lock::{self, LockedFile, SqliteGuard};
@@ -23,7 +23,7 @@ use crate::redo::RedoLog;
 use crate::room::Room;
 use crate::version::refuse_newer;
 use crate::witness::{self, HEAD_KEY, Head, Term, Witness, WitnessFlaw};
-use crate::{Held, InPlace, Seat, StoreError, folder, log};
+use crate::{Held, InPlace, Seat, StoreError, boot, folder, log};
 
 /// A transaction that writes more than this goes straight to the database.
 const BUFFERED_BYTES_MAX: usize = 2 << 20;
@@ -205,6 +205,12 @@ impl Store {
     /// The same at each start, and another in any copy of the files. A change of their owner or mode changes it too.
     pub fn birthmark(&self) -> u64 {
         self.birthmark
+    }
+
+    /// How long this system has run, where it tells. A copy of the files has another boot.
+    pub fn uptime(&self) -> Option<Uptime> {
+        let boot = self.birthmark ^ self.witness.boot().unwrap_or(0) as u64;
+        Some(Uptime { boot, seconds: boot::uptime_s()? })
     }
 
     /// What a server should warn of, if its witness is not on a second volume.

@@ -21,7 +21,7 @@ use rand::{TryRng, rngs::SysRng};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::lock::{FolderGuard, LockedFile};
-use crate::{Seat, StoreError, birthmark, folder, seat};
+use crate::{Seat, StoreError, birthmark, boot, folder, seat};
 
 const ID_BYTES: usize = size_of::<u128>();
 /// These are all zero in the id of a witness that has only ever examined a disk.
@@ -104,7 +104,7 @@ impl Witness {
         let read = file.as_deref().and_then(|mut file| file.read_exact(&mut id).ok());
         let id = read.map(|()| u128::from_le_bytes(id));
         let outlives_reboot = !file.as_deref().is_some_and(is_in_memory);
-        let (boot, folder, is_behind, is_provisional) = (boot_id(), folder.into(), false, false);
+        let (boot, folder, is_behind, is_provisional) = (boot::id(), folder.into(), false, false);
         Ok(Self { file, path, folder, id, is_behind, outlives_reboot, boot, is_provisional })
     }
 
@@ -179,6 +179,10 @@ impl Witness {
 
     pub(crate) fn birthmark(&self) -> u64 {
         birthmark::of(&self.folder, &self.path)
+    }
+
+    pub(crate) fn boot(&self) -> Option<u128> {
+        self.boot
     }
 
     /// What is wrong with its place, for a server. A phone has one disk, and a folder that backups skip.
@@ -266,12 +270,6 @@ fn sweep(witnesses: &Path, own: &Path) {
 /// The folder that the witness in this file has last examined.
 pub(crate) fn recorded_folder(witness: &Path) -> Option<PathBuf> {
     Some(str::from_utf8(fs::read(witness).ok()?.get(ID_BYTES..)?).ok()?.into())
-}
-
-/// Linux and Android draw a random id at each boot.
-fn boot_id() -> Option<u128> {
-    let id = fs::read("/proc/sys/kernel/random/boot_id").ok();
-    id.filter(|id| id.len() >= 2 * ID_BYTES).map(|id| xxh3_128(&id))
 }
 
 /// Where witnesses are kept unless the application says otherwise.

@@ -41,6 +41,28 @@ fn so_does_one_that_holds_a_slice() {
     pass_midnights(&format!("{SQL} AND c.owner = auth.uid()"));
 }
 
+#[test]
+#[cfg(unix)]
+fn a_clock_that_is_set_back_after_a_sync_brings_no_day_back() {
+    let edges = Edges::started(SQL, 1);
+    let (profile, folder) = (edges.profile_as("ann", "phone"), edges.path("ann"));
+    let mut config =
+        Config::new(App::from_sql(SQL).unwrap(), profile.edges, profile.ca, profile.token);
+    let phone = Device::open(&folder, config.clone()).unwrap();
+    phone.subscribe("ads").unwrap();
+    // In its zone the day is two minutes old. So as a rule the agreed date began on the day before.
+    let minute = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() / 60 % 1440) as i32;
+    phone.set_utc_offset(if minute < 720 { 2 - minute } else { 1442 - minute }).unwrap();
+    let today = phone.today().unwrap();
+    phone.close();
+    let system = config.clone();
+    config.clock = Arc::new(|| SystemTime::now() - Duration::from_secs(7 * 86_400));
+    eventually(|| {
+        Device::open(&folder, system.clone()).unwrap().sync().unwrap();
+        Device::open(&folder, config.clone()).unwrap().today().unwrap() == today
+    });
+}
+
 fn pass_midnights(sql: &str) {
     let (mut edges, start, days) =
         (Edges::started(sql, 1), SystemTime::now(), Arc::new(AtomicU64::new(0)));

@@ -3,6 +3,9 @@
 //! Each reply brings the date that the cluster has agreed on. The device is never before that, and a
 //! clock that is days past it is corrected, if most edges' clocks confirm the date. The correction
 //! lasts until the next sync, or until the clock is set back.
+//!
+//! Nor is the device before the time of its last sync, plus the [`Uptime`] since. That time is the earlier of
+//! its own and the edge's, so one fast clock takes nobody forward.
 
 use driftwood_flow::{Calendar, Date};
 use serde::{Deserialize, Serialize};
@@ -15,6 +18,8 @@ const DAY_S: i64 = 24 * 60 * 60;
 const LEAD_DAYS_MIN: i64 = 2;
 /// A clock that falls by less has been adjusted, and is as many days ahead as it was.
 const ADJUSTMENT_S_MAX: i64 = DAY_S / 2;
+/// A boot's beginning is not stored again to gain less.
+const TRUSTED_TO_S: i64 = 10;
 /// No time zone is further from UTC.
 const OFFSET_MINUTES_MAX: u32 = 18 * 60;
 
@@ -33,6 +38,28 @@ pub(super) struct Clock {
     /// It has a record of its own.
     #[serde(skip)]
     lead: Option<Lead>,
+    /// The last that it was told.
+    #[serde(skip)]
+    uptime: Option<Uptime>,
+    /// It has a record of its own too.
+    #[serde(skip)]
+    boot: Option<Boot>,
+}
+
+/// How long the system has run, by a clock that nobody can set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Uptime {
+    /// Differs between machines. Between boots it need not, since a later boot has run for longer than it seems.
+    pub boot: u64,
+    /// With the time asleep.
+    pub seconds: i64,
+}
+
+/// The earliest that a boot can have begun, by the last sync in it.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Boot {
+    id: u64,
+    began_s: i64,
 }
 
 /// How far the clock was ahead at the last sync.
@@ -48,7 +75,33 @@ impl Clock {
         let clock = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
         let lead = disk.get(&lead_key()).map(|record| stored::decode(&record)).transpose();
         let (clock, lead) = clock.ok().zip(lead.ok()).ok_or(OpenError::Damaged("clock"))?;
-        Ok(Self { lead, unused: None, ..clock.unwrap_or_default() })
+        let boot = disk.get(&boot_key()).map(|record| stored::decode(&record)).transpose();
+        let boot = boot.or(Err(OpenError::Damaged("clock")))?;
+        Ok(Self { lead, boot, unused: None, ..clock.unwrap_or_default() })
+    }
+
+    /// The earliest that the time can be now, whatever the clock says.
+    fn least_s(self) -> Option<i64> {
+        let (boot, uptime) = self.boot.zip(self.uptime)?;
+        (boot.id == uptime.boot).then_some(boot.began_s.saturating_add(uptime.seconds))
+    }
+
+    /// Notes the time of a sync at an edge whose clock gave `edges_s`, on the `agreed` date.
+    fn note_sync(&mut self, disk: &mut dyn Storage, edges_s: i64, agreed: Date) {
+        let Some(Uptime { boot: id, seconds }) = self.uptime else { return };
+        let (least_s, start_s) = (self.least_s(), agreed.days() * DAY_S);
+        let mut now_s = edges_s.min(self.unix_s.max(least_s).unwrap_or(start_s).max(start_s));
+        if now_s >= start_s + DAY_S {
+            // Both clocks may be fast, so they only lower what is known.
+            let Some(least_s) = least_s else { return };
+            now_s = now_s.min(least_s);
+        }
+        // The uptime is rounded down.
+        let boot = Boot { id, began_s: now_s.saturating_sub(seconds).saturating_sub(1) };
+        if least_s.is_none_or(|it| !(it..it.saturating_add(TRUSTED_TO_S)).contains(&now_s)) {
+            self.boot = Some(boot);
+            disk.put(&boot_key(), &stored::encode(&boot));
+        }
     }
 
     /// What becomes of the lead once the clock has given this time.
@@ -71,6 +124,7 @@ impl Clock {
         let lead = self.lead_at(unix_s);
         let unix_s = unix_s.saturating_sub(lead.map_or(0, |lead| lead.days.saturating_mul(DAY_S)));
         let unix_s = agreed.map_or(unix_s, |agreed| unix_s.max(agreed.days() * DAY_S));
+        let unix_s = self.least_s().map_or(unix_s, |least_s| unix_s.max(least_s));
         let local_s = unix_s.saturating_add(60 * i64::from(self.utc_offset_minutes));
         Date::from_days(local_s.div_euclid(DAY_S))
     }
@@ -84,6 +138,11 @@ impl Device {
             self.clock.set_lead(disk, self.clock.lead_at(unix_s));
             self.conclude(disk);
         }
+    }
+
+    /// Tells it the uptime. Call it before each call that is given the time.
+    pub fn set_uptime(&mut self, uptime: Option<Uptime>) {
+        self.clock.uptime = uptime;
     }
 
     /// Whether [`Self::set_time`] would change what `CURRENT_DATE` gives, now or later.
@@ -143,6 +202,9 @@ impl Device {
             let lead = Some(Lead { days, latest_s: whole_hour(unix_s) });
             self.clock.set_lead(disk, lead.filter(|lead| lead.days >= LEAD_DAYS_MIN));
         }
+        if let Some(edges_s) = reply.unix_s {
+            self.clock.note_sync(disk, edges_s, told);
+        }
         self.follow_calendar(disk, Some(told));
     }
 
@@ -160,6 +222,8 @@ impl Device {
         if is_restored
             || held.agreed.zip(told).is_some_and(|(known, told)| told.days() + 1 < known.days())
         {
+            self.clock.boot = None;
+            disk.delete(&boot_key());
             self.subscriptions.set_calendar(disk, Calendar { agreed: told, ..held });
         }
     }
@@ -191,6 +255,10 @@ fn key() -> Vec<u8> {
 
 fn lead_key() -> Vec<u8> {
     Space::Device.key(&[b"lead of the clock"])
+}
+
+fn boot_key() -> Vec<u8> {
+    Space::Device.key(&[b"boot"])
 }
 
 fn doubt_key() -> Vec<u8> {

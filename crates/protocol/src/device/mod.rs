@@ -36,6 +36,7 @@ mod unreflected;
 mod uploads;
 mod writes;
 
+pub use days::Uptime;
 pub use error::{Denial, DeviceError};
 pub(crate) use homing::Homing;
 pub(crate) use record::has_sound_record;

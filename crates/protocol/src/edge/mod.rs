@@ -205,6 +205,7 @@ impl Edge {
             roll_call,
             quorum,
             is_date_confirmed: false,
+            unix_s: None,
             incarnation_history,
         };
         state.incarnation_history.begin_at(state.extent());

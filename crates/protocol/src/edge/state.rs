@@ -28,6 +28,8 @@ pub(super) struct State {
     pub incarnation_history: IncarnationHistory,
     /// Its own clock says that the charter's [date](super::days) is today.
     pub is_date_confirmed: bool,
+    /// What that clock last gave, in seconds since 1970.
+    pub unix_s: Option<i64>,
 }
 
 impl State {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use driftwood_flow::{App, Date, Key, RelationId, TallyOp, Value};
-use driftwood_protocol::{Charter, MemoryStorage, Request, Tuning};
+use driftwood_protocol::{Charter, MemoryStorage, Request, Tuning, device::Uptime};
 
 use crate::{cluster::Cluster, phone::Phone};
 
@@ -181,6 +181,28 @@ fn day_at(phone: &mut Phone, day: i64, seconds: i64) -> i64 {
     phone.update(APP.clone());
     phone.device.set_time(&mut phone.disk, date(day).days() * 86_400 + seconds);
     phone.device.holder().calendar().today.unwrap().days() - date(0).days()
+}
+
+#[test]
+fn within_the_boot_of_its_last_sync_a_phone_follows_no_clock_back() {
+    const HOUR_S: i64 = 3600;
+    // The hours that the two clocks give at the sync, and the hours after it at which the phone is sure of day 1.
+    for (own, edges, day_1) in [(20, 20, 4), (23, 20, 4), (20, 23, 4), (20, 500, 4), (-99, 20, 24)]
+    {
+        let (mut cluster, mut phone) = (cluster(3), phone());
+        let launch = |phone: &mut Phone, boot, uptime_h: i64, clock_h: i64| {
+            phone.update(APP.clone());
+            phone.device.set_uptime(Some(Uptime { boot, seconds: uptime_h * HOUR_S }));
+            phone.device.set_time(&mut phone.disk, (date(0).days() * 24 + clock_h) * HOUR_S);
+            phone.device.holder().calendar().today.unwrap().days() - date(0).days()
+        };
+        cluster.edge_mut(0).set_time(((date(0).days() * 24 + edges) * HOUR_S) as u64);
+        launch(&mut phone, 7, 100, own);
+        phone.sync(&mut cluster, 0);
+        let days = [day_1 - 1, day_1 + 1, day_1 + 25].map(|it| launch(&mut phone, 7, 100 + it, 0));
+        assert_eq!(days, [0, 1, 2], "{own} {edges}");
+        assert_eq!(launch(&mut phone, 8, 1000, 0), 0, "another machine's uptime counts");
+    }
 }
 
 #[test]

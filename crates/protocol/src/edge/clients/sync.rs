@@ -291,6 +291,7 @@ impl OpenSync {
             lacks_own_updates: self.lookups.iter().any(|lookup| !lookup.is_shown),
             agreed_date: state.amendments.charter.date,
             is_date_confirmed: state.is_date_confirmed,
+            unix_s: state.amendments.charter.date.and(state.unix_s),
             run: io.links.run(),
             version: (is_news && has_lists).then(|| version.into()),
             pieces: Vec::new(),

@@ -100,8 +100,10 @@ impl Waits {
 
 impl Edge {
     /// Tells it the time of day, by which the age of what waits for the export outlives a restart.
+    /// Devices are told it too.
     pub fn set_time(&mut self, unix_s: u64) {
         self.spool_waits.unix_s = Some(unix_s);
+        self.state.unix_s = unix_s.try_into().ok();
     }
 
     /// Drops what the request's receipt covers, and gives the next page.
