@@ -150,6 +150,7 @@ impl Device {
         if is_over {
             let unsafe_totals = self.unsafe_totals(disk)?;
             OwnLevel::rebuild(disk, &self.app, &unsafe_totals)?;
+            self.forget_unread_writes(disk)?;
         }
         self.recalled = OwnLevel::restore(disk, &self.app, &mut self.subscriptions)?;
         local_levels::restore(disk, self.subscriptions.holder_mut())?;

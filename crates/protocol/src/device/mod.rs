@@ -32,6 +32,7 @@ mod status;
 mod stream;
 mod tokens;
 mod undelivered;
+mod unread;
 mod unreflected;
 mod uploads;
 mod writes;

@@ -207,6 +207,9 @@ impl Device {
             let saved = self.record.outbox.saved;
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
             self.tokens.note_write(disk, &self.app, &self.identity, saved);
+            if grants.keys().any(|&tally| self.is_unread(tally)) {
+                self.note_unread_write(disk, saved);
+            }
         }
         if is_change {
             levels.retain(|(tally, key), _| {

@@ -21,11 +21,12 @@ use super::{
     losses,
     slices::Unchecked,
     stream::Stream,
+    unread::{self, UnreadWrites},
     uploads::{Deliveries, Extent, Uploads},
 };
 use crate::{
-    Check, Coverage, Epoch, LedgerId, RelayRequest, SqlFile, Storage, SyncReply, SyncRequest,
-    Verdict, Version, VersionId,
+    Check, Coverage, Epoch, LedgerId, Receipt, RelayRequest, SqlFile, Storage, SyncReply,
+    SyncRequest, Verdict, Version, VersionId,
     download::{self, DownloadError, Fetch, Piece, Progress},
     wire,
 };
@@ -78,6 +79,10 @@ pub struct Session {
     checking: Checking,
     /// The keys that its checks leave out. `None` if an edge has passed over others.
     unchecked: Option<Unchecked>,
+    /// The writers that its checks have still to ask about.
+    inquiries: Vec<UnreadWrites>,
+    /// A roll call has ended since a keeper first lacked one of those.
+    has_called_roll: bool,
     /// It has begun a reset. It checks the result, but leaves a second reset to the next sync.
     has_reset: bool,
     /// How many more packs it may give up. It asks for none if that is 0.
@@ -121,7 +126,7 @@ pub struct Exchange {
     pub request: SyncRequest,
     /// The token to send it with. Under a later one, an edge would misjudge its writes.
     pub token: String,
-    /// One for each upload.
+    /// One for each upload, or none if the uploads are a check's inquiries.
     extents: Vec<Extent>,
     /// The downloads as their subscriptions asked for them, before any was made smaller.
     downloads: Vec<download::Request>,
@@ -210,6 +215,33 @@ impl Session {
         self.is_edge_behind |= reply.lacks_own_updates && self.deliveries.is_empty();
     }
 
+    /// The `verdict` on the check that was asked, given the `answers` to its inquiries. It plans what is left of those.
+    fn weigh_answers(&mut self, answers: &[Receipt], verdict: Option<Verdict>) -> Option<Verdict> {
+        let Checking::Asking(checks, _) = &mut self.checking else { return verdict };
+        if verdict == Some(Verdict::Lost) && checks.last().is_some_and(unread::is_roll_call) {
+            // These answers may be from before its end.
+            self.has_called_roll = true;
+            checks.insert(0, unread::empty_check());
+            return Some(Verdict::Held);
+        }
+        let (mut answers, mut is_lacking) = (answers.iter(), false);
+        self.inquiries.retain(|writes| {
+            let Some(answer) = answers.next() else { return true };
+            let are_held = writes.are_held(answer);
+            // With no keeper's word, the next sync checks again.
+            self.unchecked.take_if(|_| are_held.is_none());
+            is_lacking |= are_held == Some(false);
+            are_held == Some(false)
+        });
+        if is_lacking && self.has_called_roll {
+            return Some(Verdict::Lost);
+        }
+        if checks.len() == 1 && !self.inquiries.is_empty() {
+            checks.insert(0, if is_lacking { unread::roll_call() } else { unread::empty_check() });
+        }
+        verdict
+    }
+
     fn note_progress(
         &mut self,
         relation: RelationId,
@@ -269,6 +301,8 @@ impl Device {
             shown_by: if self.unreflected.is_empty() { ShownBy::Any } else { ShownBy::Unknown },
             checking: Checking::NotBegun,
             unchecked: None,
+            inquiries: Vec::new(),
+            has_called_roll: false,
             has_reset: false,
             pack_chances: 0,
             has_small_pieces: false,
@@ -304,7 +338,7 @@ impl Device {
         disk: &mut dyn Storage,
         session: &Session,
     ) -> Result<Exchange, DeviceError> {
-        let Uploads { uploads, extents, saved_under, is_last } =
+        let Uploads { mut uploads, extents, saved_under, is_last } =
             self.uploads(disk, &session.deliveries, session.has_small_pieces)?;
         let is_last = is_last && !session.only_uploads && self.question(session).is_none();
         let readable = self.readable();
@@ -330,6 +364,10 @@ impl Device {
             Checking::Asking(checks, _) => checks.last().cloned().map(Box::new),
             _ => None,
         };
+        if check.is_some() && uploads.is_empty() {
+            let inquiries = session.inquiries.iter().take(SyncRequest::UPLOADS_MAX);
+            uploads.extend(inquiries.map(UnreadWrites::inquiry));
+        }
         let takes_packs = session.pack_chances > 0;
         let unreflected = match session.shown_by {
             ShownBy::Unknown | ShownBy::Varying if !downloads.is_empty() => {
@@ -525,7 +563,9 @@ impl Device {
         if session.only_uploads {
             return Ok(session.deliveries.is_empty());
         }
-        self.receive_verdict(disk, session, reply);
+        let answers = if exchange.extents.is_empty() { &reply.receipts[..] } else { &[] };
+        let verdict = session.weigh_answers(answers, reply.verdict);
+        self.receive_verdict(disk, session, reply, verdict);
         let mut fetched = Vec::new();
         let received = (self.receive_version(disk, session, reply))
             .and_then(|()| self.receive_pieces(disk, session, exchange, reply, &mut fetched));
@@ -578,6 +618,9 @@ impl Device {
             checks.extend(losses::pending_check(disk)?);
             session.checking = Checking::Asking(checks, epoch);
             session.unchecked = Some(unchecked);
+            if self.losses.epoch.is_none() {
+                session.inquiries = self.unread_writes(disk)?;
+            }
         }
         Ok(matches!(session.checking, Checking::Asking(..)))
     }
@@ -587,10 +630,11 @@ impl Device {
         disk: &mut dyn Storage,
         session: &mut Session,
         reply: &SyncReply,
+        verdict: Option<Verdict>,
     ) {
         let Checking::Asking(checks, epoch) = &mut session.checking else { return };
         let Some(check) = checks.pop() else { return };
-        match reply.verdict {
+        match verdict {
             Some(verdict @ (Verdict::Held | Verdict::HeldWithinSlices)) => {
                 losses::set_pending_check(disk, None);
                 // The slice has changed since it was fetched.

@@ -220,8 +220,7 @@ fn a_check_says_nothing_of_a_tally_that_the_role_may_only_write() {
 }
 
 #[test]
-#[should_panic(expected = "the phone's own number is above the cluster's")]
-fn known_issue_a_phone_keeps_its_lost_adds_to_a_tally_that_it_may_only_write() {
+fn a_phone_drops_its_lost_adds_to_a_tally_that_it_may_only_write() {
     let (mut cluster, mut phone) = (Cluster::new(6), Phone::new("a"));
     cluster.cut_off.extend(3..6);
     phone.write("votes", "song", TallyOp::Add(5)).unwrap();
@@ -232,4 +231,23 @@ fn known_issue_a_phone_keeps_its_lost_adds_to_a_tally_that_it_may_only_write() {
     let own = phone.device.holder().level(id("votes"), &"song".into()).up;
     let total = cluster.edge(4).replica().level(id("votes"), &"song".into()).up;
     assert!(own <= total, "the phone's own number is above the cluster's");
+    assert_eq!(phone.device.resets(), 1);
+}
+
+#[test]
+fn a_phone_keeps_its_adds_to_a_tally_that_it_may_only_write_if_one_keeper_has_them() {
+    let (mut cluster, mut phone) = (Cluster::new(6), Phone::new("a"));
+    for _ in 0..40 {
+        phone.write("votes", "song", TallyOp::Add(1)).unwrap();
+        phone.drain(&mut cluster, 0);
+        phone = phone.copy(false);
+    }
+    cluster.lose_both();
+    for seat in [0, 4, 1] {
+        assert!(phone.sync(&mut cluster, seat).current);
+    }
+    let requests = phone.requests;
+    phone.sync(&mut cluster, 0);
+    let own = phone.device.holder().level(id("votes"), &"song".into()).up;
+    assert_eq!((own, phone.device.resets(), phone.requests), (40, 0, requests + 1));
 }
