@@ -16,3 +16,5 @@ demand, that it stay below that total, could be met only by telling a role somet
 
 **It is open again,** since that definition proved no limit. The third way was then built. The phone notes the last 16 runs that keepers call folded, and its checks claim those. The edge asks a keeper as for an empty upload, so it needs no new question, and asks again after a roll call.
 That passed the strict test. It was not taken, because a phone then keeps a trace of writers that it has let go of, which `more_writers_than_fit_in_one_request_are_all_delivered_and_forgotten` forbids. It should note only the writers that wrote such a tally.
+
+**It is fixed** in that way, [with no change to edges](what-a-phone-keeps.md#lost-adds-to-a-tally-that-it-may-only-write).
