@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::{Fault, SqlError, locate, misread};
-use crate::{App, Grant, Right};
+use crate::{App, Grant, Right, TallyKind};
 
 impl App {
     /// Checks a file with which a cluster is to start, or which is to follow `old`.
@@ -23,6 +23,7 @@ impl App {
             return Err(fault.in_source(self.source()));
         }
         old.into_iter().try_for_each(|old| self.check_told_apart(old))?;
+        self.device_grants().try_for_each(|grant| self.check_set_is_read(grant, old))?;
         let mut reads = self.grants().iter().filter(|grant| grant.right == Right::Read);
         reads.try_for_each(|grant| self.check_unmatched(grant, old))
     }
@@ -39,6 +40,30 @@ impl App {
         );
         let help = "write it in another way, such as with the two sides of IS DISTINCT FROM swapped, or change anything else too";
         Err(locate(self.source(), &view.name, None, message, help))
+    }
+
+    /// A write to a `SET` must outdo its key's history, which a device learns only by reading.
+    fn check_set_is_read(&self, grant: &Grant, old: Option<&Self>) -> Result<(), SqlError> {
+        if !self.writes_set_blindly(grant) || old.is_some_and(|old| old.writes_set_blindly(grant)) {
+            return Ok(());
+        }
+        let (role, name) = (&grant.role, &self[grant.relation].name);
+        let message = format!(
+            "`{role}` may write the set `{name}` but not read it, so a device's write to a key that \
+             others have written would have no effect"
+        );
+        let help = format!(
+            "GRANT SELECT to {role} on {name}, or on a view with the keys that it writes; if nothing \
+             is ever removed, use a GROW ONLY SET"
+        );
+        Err(locate(self.source(), name, None, message, &help))
+    }
+
+    fn writes_set_blindly(&self, &Grant { ref role, relation: set, .. }: &Grant) -> bool {
+        let shows_it = |id| self.may_read(role, id) && self.variables_of(id).contains(&set);
+        self.get(set).is_some_and(|it| it.tally_kind() == Some(TallyKind::Set) && !it.is_local())
+            && self.may_write(role, set).is_some()
+            && !self.relations().any(|(id, _)| shows_it(id))
     }
 
     /// A grant that gives away rows outside its view must say so, unless it gave them before.

@@ -148,7 +148,7 @@ fn text_after_a_claim_is_refused_where_it_would_join_the_claims_name() {
 fn a_misread_form_is_refused_however_it_is_spelled_and_wherever_it_stands() {
     let file = |rest: &str| {
         let table = "CREATE TABLE t (id BIGINT PRIMARY KEY, name TEXT, day DATE, at TIMESTAMPTZ);
-                     CREATE SET s (flag BOOLEAN); GRANT INSERT ON s TO phone;";
+                     CREATE SET s (flag BOOLEAN); GRANT SELECT, INSERT ON s TO phone;";
         App::from_sql(&format!("{table} {rest};")).expect(rest)
     };
     let view = |value: &str| format!("CREATE VIEW v AS SELECT id, {value} AS x FROM t");
@@ -188,5 +188,29 @@ fn a_misread_form_is_refused_however_it_is_spelled_and_wherever_it_stands() {
     ];
     for rest in sound {
         assert_eq!(file(&rest).check_as_new(None), Ok(()), "{rest}");
+    }
+}
+
+#[test]
+fn a_role_of_devices_writes_a_set_only_if_it_reads_some_of_it() {
+    let file = |rest: &str| {
+        let start = "CREATE TABLE t (id BIGINT PRIMARY KEY); CREATE SET s (id BIGINT);
+                     CREATE GROW ONLY SET g (id BIGINT); CREATE VIEW v AS SELECT id FROM s WHERE id > 0;";
+        App::from_sql(&format!("{start} {rest}")).expect(rest)
+    };
+    let blind =
+        file("GRANT INSERT ON s TO phone; GRANT SELECT ON t TO phone; GRANT SELECT ON s TO ops;");
+    let reading = file("GRANT SELECT, INSERT ON s TO phone;");
+    for old in [None, Some(&file("")), Some(&reading)] {
+        assert!(blind.check_as_new(old).unwrap_err().message.contains("`s` but not read it"));
+    }
+    assert_eq!(blind.check_as_new(Some(&blind)), Ok(()));
+    for sound in [
+        reading,
+        file("GRANT INSERT ON s TO phone; GRANT SELECT ON v TO phone;"),
+        file("GRANT INSERT ON g TO phone;"),
+        file("GRANT INSERT ON s, t TO server;"),
+    ] {
+        assert_eq!(sound.check_as_new(None), Ok(()), "{}", sound.source());
     }
 }
