@@ -23,7 +23,7 @@ use driftwood_protocol::{Charter, Proposal, Version, VersionId, Versions};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
-use super::{connection::Access, last_applied::LastApplied, status::survey};
+use super::{connection::Access, status::survey};
 use crate::{
     answer::Answer,
     check,
@@ -33,6 +33,8 @@ use crate::{
 const PAUSE: Duration = Duration::from_millis(100);
 /// For a file that a cluster is started with to reach all its edges.
 const START_WAIT: Duration = Duration::from_secs(120);
+/// By how much `--undo` may raise the number of the version. A slip must not use up the numbers.
+const UNDONE_MAX: u32 = 100;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -51,6 +53,9 @@ pub struct Options {
     /// Follow this rival, as `status` names it, and not the version in force.
     #[arg(long, value_name = "VERSION")]
     after: Option<String>,
+    /// Take back this version, as its `apply` named it, though only silent edges may have it.
+    #[arg(long, value_name = "VERSION", value_parser = version_number)]
+    undo: Option<u32>,
     #[command(flatten)]
     access: Access,
 }
@@ -64,15 +69,19 @@ struct Spread {
 
 pub fn run(options: &Options) -> Result<()> {
     let (app, profile) = (Arc::new(check::load(&options.app)?), options.access.administrator()?);
-    let Gathered { versions, seat, reach, are_all } = gather(&profile)?;
+    let Gathered { versions, seat, reach } = gather(&profile)?;
     let base = base(&versions, options.after.as_deref())?;
     let proposal = versions.propose(app.clone(), &base);
     let mut proposal =
         proposal.map_err(|reason| reason.in_file(options.app.display().to_string()))?;
     let is_new = proposal.versions != versions;
-    let last = LastApplied::load(options.access.last_applied_path()?);
-    if !are_all {
-        proposal.outrank(last.version);
+    if let Some(undone) = options.undo {
+        ensure!(
+            undone.saturating_sub(proposal.version.number) < UNDONE_MAX,
+            "the cluster is at version {}, so no edge has a version {undone} to undo",
+            base.id()
+        );
+        proposal.outrank(undone);
     }
     let Proposal { version, changes, rivals, .. } = &proposal;
     let mut json = json!({
@@ -103,13 +112,7 @@ pub fn run(options: &Options) -> Result<()> {
         Answer::new(format!("{plan}\n"), json!(null)).print(false)?;
     }
 
-    // Beforehand, since an edge may take the file though its answer is lost.
-    last.save(*version);
-    hand_over(&reach, seat, &proposal, query).inspect_err(|error| {
-        if matches!(error, Error::Refused { .. }) && !error.is_passing() {
-            last.save(last.version);
-        }
-    })?;
+    hand_over(&reach, seat, &proposal, query)?;
     let Spread { having, lacking, silent } = watch(&profile, *version, options.wait)?;
     if let Some(folder) = options.access.folder() {
         // Only a note for `driftwood token`, which asks an edge about a role that is not in it.
@@ -122,6 +125,11 @@ pub fn run(options: &Options) -> Result<()> {
         );
     }
     let is_spread = lacking.is_empty() && (having.len() > 1 || silent.is_empty());
+    if !is_new && options.undo.is_none() && !silent.is_empty() {
+        text += " This has undone no such file: to do that, add `--undo` and its version.";
+    } else if is_new && !is_spread {
+        text += &format!(" To take it back, apply the earlier file with `--undo {version}`.");
+    }
     (json["edges"], json["lacking"], json["silent"]) =
         (json!(having), json!(lacking), json!(silent));
     let mut answer = Answer::of_change(text, json);
@@ -142,7 +150,7 @@ pub struct Started {
 pub fn at_start(folder: &ClusterFolder, app: &Arc<App>, file: &Path) -> Result<Started> {
     let profile =
         folder.administrator().or_else(|_| Profile::load(&folder.operator_profile_path()))?;
-    let Gathered { versions, seat, reach, .. } = gather(&profile)?;
+    let Gathered { versions, seat, reach } = gather(&profile)?;
     let base = base(&versions, None)?;
     if !folder.is_edit(app, &versions) {
         return Ok(Started { version: base, plan: None });
@@ -178,8 +186,6 @@ fn hand_over(
 /// The versions that the answering edges have.
 struct Gathered {
     versions: Versions,
-    /// Whether those are all the edges. Another may have a file that has not spread.
-    are_all: bool,
     /// An edge that answers, and a profile that has it.
     seat: usize,
     reach: Profile,
@@ -188,7 +194,6 @@ struct Gathered {
 /// Edges that say the same have the same.
 fn gather(given: &Profile) -> Result<Gathered> {
     let surveyed = survey::look(given, &ProgressBar::hidden())?;
-    let edge_count = surveyed.cluster.edges.len();
     let (edges, profile) = (surveyed.cluster.edges.into_iter(), &surveyed.profile);
     let mut answering = Vec::from_iter(edges.filter_map(|it| Some((it.edge.into(), it.status?))));
     // One that is catching up may know only the file that it was started with.
@@ -210,12 +215,14 @@ fn gather(given: &Profile) -> Result<Gathered> {
         ensure!(versions.admits(&more), "edges {first} and {seat} run unrelated SQL files");
         versions.merge(&more);
     }
-    Ok(Gathered {
-        versions,
-        are_all: answering.len() == edge_count,
-        seat: first,
-        reach: surveyed.profile,
-    })
+    Ok(Gathered { versions, seat: first, reach: surveyed.profile })
+}
+
+/// The number in a version's name, such as `2-9f04c1aa`.
+fn version_number(name: &str) -> Result<u32, &'static str> {
+    let (number, digest) = name.split_once('-').unwrap_or((name, ""));
+    let is_name = digest.len() == 8 && u32::from_str_radix(digest, 16).is_ok();
+    number.parse().ok().filter(|_| is_name).ok_or("give a version's name, such as 2-9f04c1aa")
 }
 
 /// An edge that a profile leaves out may be beyond its user's reach, so its silence says nothing.
@@ -240,8 +247,8 @@ fn describe(proposal: &Proposal, base: VersionId, is_new: bool) -> String {
             check::changes_text(&proposal.changes)
         ),
         false if proposal.version != base => format!(
-            "This file is version {base} already. It becomes {}, to outrank the last file that \
-             was applied from here, which silent edges may have.",
+            "This file is version {base} already. It becomes {}, to outrank the one that it \
+             undoes.",
             proposal.version
         ),
         false => format!("This file is version {base} already."),

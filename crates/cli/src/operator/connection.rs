@@ -58,14 +58,6 @@ impl Access {
         ClusterFolder::open(self.path().ok()?.parent()?).ok()
     }
 
-    /// Where `apply` keeps its note. Profiles in a cluster's folder share one.
-    pub fn last_applied_path(&self) -> Result<PathBuf> {
-        Ok(match self.folder() {
-            Some(folder) => folder.path().join("last-applied"),
-            None => self.path()?.with_added_extension("last-applied"),
-        })
-    }
-
     fn path(&self) -> Result<PathBuf> {
         let mut local = LOCAL_FOLDERS.iter().map(|folder| Path::new(folder).join("operator.toml"));
         self.profile.clone().or_else(|| local.find(|path| path.exists())).context(

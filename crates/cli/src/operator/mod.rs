@@ -6,7 +6,6 @@ mod connection;
 mod console;
 mod digest;
 mod follow;
-mod last_applied;
 mod read;
 mod rows;
 pub mod schema;

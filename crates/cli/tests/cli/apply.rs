@@ -229,6 +229,10 @@ fn a_plan_is_printed_an_unsafe_file_is_refused_and_a_version_outlives_restarts()
     cluster.kill(1);
     desk.fails("apply new.sql", "has not spread");
     assert_eq!(desk.json("apply new.sql --dry-run")["version"], applied["version"]);
+    desk.fails("apply new.sql --undo new.sql", "give a version's name");
+    desk.fails("apply new.sql --undo 4000000000-00000000", "no edge has a version 4000000000");
+    let undoing = desk.json("apply new.sql --undo 3-00000000 --dry-run");
+    assert!(undoing["version"].as_str().unwrap().starts_with("4-"), "{undoing}");
     drop(cluster);
 
     // Each edge is started with the first file again.

@@ -54,11 +54,9 @@ pub struct Proposal {
 }
 
 impl Proposal {
-    /// Ranks it above a version that was applied `earlier`, and that only silent edges may have.
-    pub fn outrank(&mut self, earlier: VersionId) {
-        let is_another = earlier.digest != self.version.digest;
-        let least = earlier.number.saturating_add(is_another.into());
-        self.version.number = self.version.number.max(least);
+    /// Ranks it above the versions with the number `undone`, which only silent edges may have.
+    pub fn outrank(&mut self, undone: u32) {
+        self.version.number = self.version.number.max(undone.saturating_add(1));
         self.versions.0.entry(self.version.digest).and_modify(|it| it.number = self.version.number);
     }
 }
@@ -91,6 +89,11 @@ impl Versions {
     /// Whether any that stands uses dates. If none does, the charter's date is no longer kept up.
     pub fn uses_days(&self) -> bool {
         self.standing().any(|it| it.app.uses_days())
+    }
+
+    /// The file, if they are only those of a cluster that has just been founded.
+    pub(crate) fn sole(&self) -> Option<Arc<App>> {
+        self.current().filter(|it| it.number == 1 && self.0.len() == 1).map(|it| it.app)
     }
 
     /// Whether the application with this digest is one of them.
