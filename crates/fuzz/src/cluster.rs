@@ -79,6 +79,8 @@ impl Cluster {
         let mut edge =
             Edge::open_tuned(app, layout, id, start, self.tuning, &mut disk, self.now_ms)?;
         edge.set_relay_keys(&RelayKeys::new(["the cluster's secret"]));
+        // The frozen transcripts name the edits of edges that kept their names at each start.
+        edge.set_process(0);
         if self.size == 1 {
             edge.found(self.now_ms, &mut disk);
         }

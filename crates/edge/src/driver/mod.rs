@@ -73,6 +73,8 @@ struct Shell {
     outage: Outage,
     founding: Founding,
     rules_file: RulesFile,
+    /// Random, and the same for each core that this process opens.
+    process: u128,
     rules_fetcher: RulesFetcher,
     events: Events,
     backlog: Backlog,
@@ -111,6 +113,7 @@ impl Driver {
         let founding = Founding::new(disk.provenance(), identity.foundings_path.clone());
         let mut shell = Shell {
             rules_file: RulesFile::load(identity.foundings_path.with_extension("rules")),
+            process: rand::random(),
             rules_fetcher: RulesFetcher::default(),
             identity,
             disk,

@@ -102,12 +102,16 @@ impl Shell {
     pub(super) fn open_core(&mut self) -> Result<Edge, ServeError> {
         let (now, start) = (self.now(), self.disk.freeze());
         let Identity { app, folder, charter, seat, .. } = &self.identity;
-        let charter = Charter::clone(&charter.borrow());
+        let mut charter = Charter::clone(&charter.borrow());
+        if charter.versions.current().is_none() {
+            charter.versions = self.rules_file.versions(charter.restoration);
+        }
         let edge = claim(&mut self.disk, folder.file().id)
             .and_then(|()| Edge::open(app.clone(), charter, *seat, start, &mut self.disk, now));
         // First, because a read that failed looks like damage to the core.
         self.disk.commit(Term::Lasting)?;
         let (mut edge, keyring) = (edge?, self.identity.keyring.clone());
+        edge.set_process(self.process);
         edge.check_endorsements_with(move |it| keyring.is_endorsed(&it.subject, &it.proof));
         if let Some(rules) = &self.rules_file.rules {
             edge.recall_rules(rules, now, &mut self.disk);

@@ -10,7 +10,7 @@ use std::{
 };
 
 use driftwood_api::files::write_secret;
-use driftwood_protocol::{Charter, Edge, Millis};
+use driftwood_protocol::{Charter, Edge, Millis, Versions};
 
 /// After a failed write, the next try waits this long.
 const RETRY_MS: Millis = 5_000;
@@ -24,6 +24,7 @@ pub(super) struct RulesFile {
     is_unwritten: bool,
     /// The last charter that `rules` was brought up to date with.
     matched: Arc<Charter>,
+    was_assumed: bool,
     retry_at: Millis,
 }
 
@@ -35,21 +36,31 @@ impl RulesFile {
             tracing::warn!(%error, file = %path.display(), "cannot read the copy of the rules");
         }
         keep_reserve(&path);
-        Self { path, rules: read.ok(), is_unwritten: false, matched: Arc::default(), retry_at: 0 }
+        Self {
+            path,
+            rules: read.ok(),
+            is_unwritten: false,
+            matched: Arc::default(),
+            was_assumed: false,
+            retry_at: 0,
+        }
+    }
+
+    /// The SQL files that this edge last knew the cluster to have since that restore, if any.
+    pub fn versions(&self, restoration: u64) -> Versions {
+        let kept = self.rules.as_ref().filter(|it| it.restoration == restoration);
+        kept.map(|it| it.versions.clone()).unwrap_or_default()
     }
 
     /// Brings the file up to date with `edge`, whose charter has been committed.
     pub fn update(&mut self, edge: &Edge, now: Millis) {
         let charter = edge.charter();
-        if !Arc::ptr_eq(&self.matched, charter) {
-            self.matched = charter.clone();
+        let is_assumed = edge.has_assumed_file();
+        if !Arc::ptr_eq(&self.matched, charter) || self.was_assumed != is_assumed {
+            (self.matched, self.was_assumed) = (charter.clone(), is_assumed);
             let mut rules = charter.rules();
-            // It was started with a file that the cluster does not have.
-            if let Some(kept) = self.rules.as_ref().filter(|_| edge.is_catching_up())
-                && kept.restoration == rules.restoration
-                && !rules.versions.admits(&kept.versions)
-            {
-                rules.versions = kept.versions.clone();
+            if is_assumed {
+                rules.versions = self.versions(rules.restoration);
             }
             if self.rules.as_ref() != Some(&rules) {
                 (self.rules, self.is_unwritten) = (Some(rules), true);

@@ -111,6 +111,11 @@ impl Author {
         Self { id, last_seqs: BTreeMap::new() }
     }
 
+    /// The `id` that it was made with.
+    pub fn id(&self) -> u128 {
+        self.id
+    }
+
     /// The delta that carries out `edits`, in order, on `catalog`.
     pub(crate) fn write(
         &mut self,

@@ -9,7 +9,7 @@ use std::{cmp::Ordering, collections::VecDeque, sync::Arc};
 use driftwood_flow::App;
 
 use super::{
-    Edge, Io, Millis, State,
+    Edge, Io, Millis, State, assumed_file,
     handover::Recipients,
     links::Neighbours,
     message::{Envelope, Message, SentCharter, Topic},
@@ -44,7 +44,9 @@ pub(super) struct Amendments {
     covered: VecDeque<u64>,
     fetch_at: Millis,
     /// In this run, it has had the whole charter of an edge that was not in doubt.
-    is_corroborated: bool,
+    pub is_corroborated: bool,
+    /// See [`assumed_file`].
+    pub is_file_assumed: bool,
     /// A restore wrote this disk.
     is_restored: bool,
     /// Only the file that this disk began with says that any edge runs on the charter's restore.
@@ -58,13 +60,18 @@ fn safe_version_key() -> Vec<u8> {
 }
 
 impl Amendments {
-    /// Starts from what is on `disk`, or on an empty one from `given`, or else `app` as its version.
+    /// Starts from what is on `disk`, or on an empty one from `given`. If that has no SQL file, `app` is assumed.
     pub fn open(
         app: &Arc<App>,
         given: &Charter,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let mut is_restore_unconfirmed = disk.get(&unconfirmed_restore_key()).is_some();
+        let mut is_file_assumed = disk.get(&assumed_file::key()).is_some();
+        let versions = match given.versions.current() {
+            Some(_) => given.versions.clone(),
+            None => Versions::founded(app.clone()),
+        };
         let mut charter: Charter = match Charter::load(disk)? {
             Some(charter) if is_restore_unconfirmed => follow_restore_of(given, charter, disk),
             Some(charter) => charter,
@@ -73,14 +80,16 @@ impl Amendments {
                 if is_restore_unconfirmed {
                     disk.put(&unconfirmed_restore_key(), &[1]);
                 }
-                let mut charter = given.clone();
-                if charter.versions.current().is_none() {
-                    charter.versions = Versions::founded(app.clone());
-                }
+                is_file_assumed = true;
+                disk.put(&assumed_file::key(), &[1]);
+                let charter = Charter { versions: versions.clone(), ..given.clone() };
                 charter.save(disk);
                 charter
             }
         };
+        if is_file_assumed {
+            assumed_file::replace(&mut charter, versions, disk);
+        }
         // An edge that runs alone is wherever it was last started.
         let is_same_tenure = given.roster.tenure(EdgeId(0)) == charter.roster.tenure(EdgeId(0));
         let is_lone = given.roster.is_portless() && charter.roster.is_portless() && is_same_tenure;
@@ -107,6 +116,7 @@ impl Amendments {
             covered,
             fetch_at: 0,
             is_corroborated: false,
+            is_file_assumed,
             is_restored: disk.get(&restored_key()).is_some(),
             is_restore_unconfirmed,
             is_endorsed: Box::new(|_| false),
@@ -245,6 +255,12 @@ impl Edge {
             let vetted = charter.vet(rules, &self.state.amendments.is_endorsed);
             self.take_charter(&vetted, now, disk);
         }
+        let Charter { versions, restoration, .. } = &**self.charter();
+        if rules.restoration == *restoration
+            && rules.versions.current().is_some_and(|it| versions.has(it.app.digest()))
+        {
+            self.confirm_file(disk);
+        }
         if version != self.state.amendments.version.id() {
             self.outage.note_new_file();
         }
@@ -264,12 +280,7 @@ impl Edge {
     /// Whether it has just started, new or in doubt, and may be about to hear of later rules. Its shell should
     /// keep clients waiting. That ends by the clock too, since an edge that is cut off takes adds.
     pub fn awaits_rules(&self, now: Millis) -> bool {
-        // New edges may have caught up on each other's word.
-        let is_joining = self.charter().layout.stage(self.identity.seat) == Some(Stage::Joining);
-        (self.identity.catching_up || is_joining)
-            && !self.is_unfounded()
-            && !self.state.amendments.is_corroborated
-            && now < self.opened_at + RULES_WAIT_MS
+        self.may_lack_rules() && !self.is_unfounded() && now < self.opened_at + RULES_WAIT_MS
     }
 
     /// Takes the SQL files among the `encrypted` edits that a device has relayed.

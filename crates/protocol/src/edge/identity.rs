@@ -1,7 +1,11 @@
 //! Who an edge is, on disk.
 //!
-//! A reused dot or stamp makes a new write vanish. So an edge's names outlive a start only if the
-//! witness vouches for the disk; otherwise it begins a new *disk incarnation*, and has to catch up.
+//! A reused dot or stamp makes a new write vanish, and a machine that was restored together with its
+//! witness cannot tell that it has used some. So each process writes under names of its own. If the
+//! witness does not vouch for the disk, the edge also begins a new *disk incarnation*, and has to catch up.
+//!
+//! Cost: nothing for a process that stamps no write. Otherwise, for good, one run of dots for each table that
+//! it edits, and one mark for each ledger that it adds to.
 
 use std::collections::BTreeMap;
 
@@ -9,6 +13,7 @@ use driftwood_flow::Author;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Edge;
 use crate::{
     Charter, EdgeId, LedgerId, Mark, OpenError, Start, Storage, WriterId, storage::Space, stored,
 };
@@ -21,6 +26,9 @@ pub(super) struct Identity {
     disk_incarnation: u128,
     pub author: Author,
     pub stream: Stream,
+    /// The id under which this process writes. Until its first write, `author` and `stream` are an earlier one's.
+    #[serde(skip)]
+    process: u128,
     /// The writers that this run has used for other ledgers.
     #[serde(skip)]
     resting: BTreeMap<LedgerId, Stream>,
@@ -56,6 +64,7 @@ impl Identity {
             disk_incarnation: start.entropy,
             author: Author::new(start.entropy),
             stream: Stream { number: 0, home: LedgerId(0), mark: Mark::default() },
+            process: start.entropy,
             resting: BTreeMap::new(),
             writers: 0,
             // Even if the charter says that it is alone: the charter may be as old as the disk.
@@ -67,7 +76,9 @@ impl Identity {
         match stored.transpose().map_err(|_| OpenError::Damaged("identity"))? {
             _ if charter.layout.stage(seat).is_none() => Err(OpenError::NoSuchSeat(seat)),
             Some(stored) if stored.seat != seat => Err(OpenError::Foreign("edge")),
-            Some(stored) if start.vouched && stored.tenure == fresh.tenure => Ok((stored, true)),
+            Some(stored) if start.vouched && stored.tenure == fresh.tenure => {
+                Ok((Self { process: start.entropy, ..stored }, true))
+            }
             stored => {
                 fresh.save(disk);
                 let is_last =
@@ -84,6 +95,17 @@ impl Identity {
 
     pub fn disk_incarnation(&self) -> u64 {
         xxh3_64(&self.disk_incarnation.to_le_bytes())
+    }
+
+    /// Must come before each write is stamped.
+    pub fn take_own_names(&mut self) {
+        if self.author.id() != self.process {
+            self.author = Author::new(self.process);
+            // The lower half leaves room to count on.
+            self.writers = xxh3_64(&self.process.to_le_bytes()) >> 1;
+            self.stream = Stream { number: self.writers, mark: Mark::default(), ..self.stream };
+            self.resting.clear();
+        }
     }
 
     /// The writer of the next updates that this edge stamps for `home`. A sequence lives in one ledger.
@@ -105,5 +127,14 @@ impl Identity {
     pub fn writes_as(&self, writer: WriterId) -> bool {
         let mut streams = self.resting.values().chain([&self.stream]);
         streams.any(|it| WriterId::of_edge(self.disk_incarnation, it.number) == writer)
+    }
+}
+
+impl Edge {
+    /// Lets a process that opens its edge again, as after a failed commit, go on under the same names.
+    /// `id` must be random, and never stored. Call it before the first request.
+    pub fn set_process(&mut self, id: u128) {
+        // A disk that was not vouched for may have lost count of this very process's names.
+        self.identity.process = id ^ self.identity.disk_incarnation;
     }
 }

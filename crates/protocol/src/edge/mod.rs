@@ -5,6 +5,7 @@
 //! [`turn`] has the order in which that happens, and [`dispatch`] takes what other edges say.
 
 mod amendments;
+mod assumed_file;
 mod catch_up;
 mod clients;
 mod currency;
@@ -146,8 +147,8 @@ impl Edge {
     /// Starts an edge from what is on `disk`, which may be nothing. A commit must follow.
     ///
     /// `charter`, or a bare layout, is merged with the one on the disk. It must have this edge's
-    /// seat, but may be old. `app` must come from SQL. It counts only until the edge has a version
-    /// of it on disk, and may be any version that the cluster has had.
+    /// seat, but may be old. `app` must come from SQL. It counts only until the edge knows the
+    /// cluster's SQL files, from `charter` or a peer, and may be any version that the cluster has had.
     pub fn open(
         app: Arc<App>,
         charter: impl Into<Charter>,
@@ -169,9 +170,12 @@ impl Edge {
         disk: &mut dyn Storage,
         now: Millis,
     ) -> Result<Self, OpenError> {
-        let given = charter.into();
+        let mut given: Charter = charter.into();
         let amendments = Amendments::open(&app, &given, disk)?;
         let stored = amendments.charter.clone();
+        if !stored.versions.admits(&given.versions) {
+            given.versions = Default::default();
+        }
         let (identity, vouched) = Identity::open(&stored.joined(&given), id, start, disk)?;
         // The disk is read as it was written, and only then brought up to what was given.
         let layout = stored.layout.clone();
@@ -266,6 +270,10 @@ impl Edge {
             &Request::Seal { ledger, anyway } => Some(self.seal(ledger, anyway, now, disk)),
             Request::Drain(request) => Some(Ok(Response::Drained(self.drain(request, now, disk)))),
             Request::StopWaiting => Some(self.stop_waiting(disk)),
+            // It could not judge them, and the device keeps them.
+            Request::Sync(_, sync) if self.has_assumed_file() && !sync.uploads.is_empty() => {
+                Some(Err(Refusal::CatchingUp))
+            }
             _ => self.is_retired().then_some(Err(Refusal::Departed)),
         };
         if let Some(response) = response {

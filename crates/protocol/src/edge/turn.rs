@@ -35,6 +35,7 @@ impl Edge {
         self.begin_round(turn);
         self.follow_wave(turn);
         self.recover(turn);
+        self.confirm_file_if_borne_out(turn.disk);
         self.advance_requests(turn);
         self.replicate(turn);
         self.review_shortfalls(turn);

@@ -75,11 +75,17 @@ impl Cluster {
         cluster
     }
 
+    /// Starts the edge again on an empty disk. It keeps the rules beside its witness, if the cluster has only its first file.
     pub fn wipe(&mut self, seat: u16) {
+        let rules = self.edge(seat).charter().rules();
         self.wipe_with(seat, APP.clone());
+        let (edge, disk) = &mut self.edges[usize::from(seat)];
+        if rules.versions == edge.charter().versions {
+            edge.recall_rules(&rules, self.now_ms, disk);
+        }
     }
 
-    /// Starts the edge again on an empty disk, with this file.
+    /// Starts the edge again on an empty disk, with this file and no witness.
     pub fn wipe_with(&mut self, seat: u16, app: Arc<App>) {
         self.edges[usize::from(seat)] = self.empty_edge(self.size(), seat, app);
     }
@@ -116,8 +122,11 @@ impl Cluster {
 
     /// Starts the edge again on its own disk.
     pub fn restart(&mut self, seat: u16) {
-        let (edge, disk) = &self.edges[usize::from(seat)];
-        let (app, disk) = (edge.replica().app().clone(), disk.clone());
+        self.restart_with(seat, self.edge(seat).replica().app().clone(), self.disk(seat).clone());
+    }
+
+    /// Starts the edge again with this file, on a disk that its witness vouches for.
+    pub fn restart_with(&mut self, seat: u16, app: Arc<App>, disk: MemoryStorage) {
         self.edges[usize::from(seat)] = self.start(self.size(), seat, app, disk);
     }
 

@@ -22,5 +22,6 @@ mod resumed;
 mod sealed;
 mod sets;
 mod slices;
+mod starts;
 mod upgrades;
 mod whole;

@@ -76,6 +76,7 @@ pub(super) fn stamp(
     show_levels_read(&writes, state);
     let mut levels = BTreeMap::new();
     let (edits, updates) = sort(caller, writes, identity.catching_up, &mut levels, state)?;
+    identity.take_own_names();
     // A refused write must use up no dots.
     let mut author = identity.author.clone();
     let app = state.edits.latest.app().digest();

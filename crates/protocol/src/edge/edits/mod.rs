@@ -45,7 +45,7 @@ pub(crate) use order::Order;
 use pages::{PAGE_BYTES, Section};
 pub(super) use permits::Permit;
 use removals::Removals;
-pub(super) use snapshots::{MergedTables, batches_of_edits};
+pub(super) use snapshots::{MergedTables, are_stored_edits_of, batches_of_edits};
 pub use snapshots::{SnapshotEdits, stored_edits};
 use transfer::Transfer;
 pub(super) use transfer::{Holdings, Missing, Page, Portion};

@@ -30,6 +30,15 @@ pub fn stored_edits(disk: &mut dyn Storage) -> DotSet {
     dots
 }
 
+/// Whether `app` has the tables and columns of all the edits on an edge's disk.
+pub(in crate::edge) fn are_stored_edits_of(app: &App, disk: &mut dyn Storage) -> bool {
+    let mut are_all = true;
+    let mut check = |bytes: &[u8]| are_all &= decode_catalog(bytes, app).is_ok();
+    scan(disk, &mut check);
+    deferred::scan(disk, |record| check(&record.edit));
+    are_all
+}
+
 /// The batches of the writes whose edits are logged or deferred on `disk`. Most have long been counted.
 pub(in crate::edge) fn batches_of_edits(disk: &mut dyn Storage) -> Result<Vec<Batch>, OpenError> {
     let mut batches = Vec::new();

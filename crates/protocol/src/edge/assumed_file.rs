@@ -1,0 +1,73 @@
+//! The SQL file with which an edge starts on an empty disk.
+//!
+//! That file may be a wrong one, so it is only *assumed* until the cluster bears it out. Until then
+//! each start may put another in its place, and the edge takes no batches from devices, which
+//! keep them anyway. It does take adds from servers, which have nowhere else to put them.
+//!
+//! Invariant: a file gives way only to one of the same application that declares all that the disk has data of.
+
+use std::sync::Arc;
+
+use driftwood_flow::{App, RelationId};
+
+use super::{Edge, edits::are_stored_edits_of, ledger::stored_batches};
+use crate::{Charter, Stage, Storage, Versions, storage::Space};
+
+/// It has a record while the disk's file is only assumed.
+pub(super) fn key() -> Vec<u8> {
+    Space::Edge.key(&[b"assumed file"])
+}
+
+/// Puts the `given` versions in place of the assumed file of the `stored` charter, if that loses nothing.
+pub(super) fn replace(stored: &mut Charter, given: Versions, disk: &mut dyn Storage) {
+    let Some(assumed) = stored.versions.sole().filter(|it| !given.has(it.digest())) else { return };
+    if suits_disk(&given.vocabulary(), &assumed, disk) {
+        stored.versions = given;
+        stored.save(disk);
+    }
+}
+
+fn suits_disk(app: &App, assumed: &Arc<App>, disk: &mut dyn Storage) -> bool {
+    let declaration = |app: &App, id| app.get(id).map(|it| it.declaration_digest());
+    let is_kept = |id: RelationId| declaration(app, id) == declaration(assumed, id);
+    let mut tallies = assumed.relations().filter(|(_, it)| it.tally_kind().is_some());
+    let has_all_tallies = tallies.all(|(id, _)| is_kept(id));
+    // What has been folded no longer says which tallies it was of.
+    let mut has_folded = false;
+    disk.scan(&Space::Marks.key(&[]), &mut |_, _| has_folded = true);
+    let has_tallies_of_batches = stored_batches(disk).is_ok_and(|batches| {
+        batches.iter().map(|batch| batch.updates()).all(|updates| {
+            updates.is_ok_and(|it| it.cells().groups().iter().all(|group| is_kept(group.tally)))
+        })
+    });
+    app.is_related_to(assumed)
+        && (has_all_tallies || !has_folded && has_tallies_of_batches)
+        && are_stored_edits_of(app, disk)
+}
+
+impl Edge {
+    /// Whether all that it knows of the cluster's rules is the files that it was started with.
+    pub fn has_assumed_file(&self) -> bool {
+        self.state.amendments.is_file_assumed && self.may_lack_rules()
+    }
+
+    /// Stops assuming the file once it has the rules of an edge that has caught up, or is such an edge.
+    pub(super) fn confirm_file_if_borne_out(&mut self, disk: &mut dyn Storage) {
+        if !self.may_lack_rules() {
+            self.confirm_file(disk);
+        }
+    }
+
+    pub(super) fn confirm_file(&mut self, disk: &mut dyn Storage) {
+        if std::mem::take(&mut self.state.amendments.is_file_assumed) {
+            disk.delete(&key());
+        }
+    }
+
+    /// Whether it is new or in doubt, and in this run has had the charter of no edge that is neither.
+    pub(super) fn may_lack_rules(&self) -> bool {
+        // New edges may have caught up on each other's word.
+        let is_joining = self.charter().layout.stage(self.identity.seat) == Some(Stage::Joining);
+        (self.identity.catching_up || is_joining) && !self.state.amendments.is_corroborated
+    }
+}
