@@ -27,6 +27,16 @@ pub(super) fn notes(survey: &ClusterStatus, layout: &Layout) -> impl Iterator<It
     [unfinished_growth(layout), moves(layout), old_layouts(survey), skewed_clocks(survey)]
         .into_iter()
         .flatten()
+        .chain(turned_away(survey))
+}
+
+/// Only a note, since a caller without a good certificate can claim any seat.
+fn turned_away(survey: &ClusterStatus) -> Option<String> {
+    let edge = survey.statuses().flat_map(|it| &it.turned_away).min()?;
+    Some(format!(
+        "Edge {edge} has retired, but runs, and has missed a rotation. It may have the last copy of \
+         a write. Unless it was stolen, run `driftwood cluster retire {edge}` again."
+    ))
 }
 
 /// Edges that answer the survey, but not each other.

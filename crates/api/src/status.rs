@@ -76,6 +76,9 @@ pub struct EdgeStatus {
     pub linked: Vec<u16>,
     /// The edges that it gossips with but that do not answer.
     pub silent: Vec<u16>,
+    /// Retired edges that have just asked it for a link, without a present certificate.
+    #[serde(default)]
+    pub turned_away: Vec<u16>,
     /// The ledgers that it keeps.
     pub ledgers: Vec<LedgerStatus>,
     /// Silent edges that may have what some device was shown. The device is not reset until they answer.

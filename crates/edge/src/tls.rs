@@ -30,9 +30,9 @@ pub(crate) const WEBHOOKS_ALPN: &[u8] = b"driftwood-webhooks";
 /// How much of a reply is encrypted for one write. Each slow reader holds this much.
 pub(crate) const WRITE_BYTES: usize = 32 << 10;
 
-/// Several times what a CA's introductions take. A stolen edge may have padded an endorsement, and a
+/// In PEM: more than a CA's introductions take. A stolen edge may have padded an endorsement, and a
 /// handshake fails beyond 64 KiB.
-const INTRODUCTIONS_BYTES_MAX: usize = 16 << 10;
+pub(crate) const INTRODUCTIONS_BYTES_MAX: usize = 48 << 10;
 
 /// One edge's three uses of its certificate.
 #[derive(Clone)]

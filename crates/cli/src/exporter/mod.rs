@@ -25,7 +25,7 @@ use driftwood_client::{
     api::{ErrorCode, ExportSource},
 };
 use driftwood_flow::App;
-use driftwood_protocol::export::{Destination, ExportError};
+use driftwood_protocol::export::{Destination, ExportError, Page};
 use rand::seq::SliceRandom;
 use serde_json::json;
 
@@ -80,7 +80,8 @@ pub fn run(options: &Options, connection: &Connection) -> Result<()> {
     let advice = |error: &ExportError| match error {
         ExportError::OtherDestination => {
             "export to that one, or copy its database to here. To go on here without what it was \
-             given, run this once with --take-over"
+             given, or if the cluster has been restored and this is the one to go on, run this once \
+             with --take-over"
         }
         ExportError::WentBack => {
             "recover its latest commits. To go on without them, run this once with --take-over"
@@ -209,6 +210,7 @@ impl Exporter<'_> {
             return self.claim(fetched);
         }
         let pages = Vec::from_iter(fetched.iter().filter(|it| !it.is_claim).map(|it| &it.page));
+        pages.iter().try_for_each(|page| self.check_is_named(page))?;
         // An edge may name another commit than the last one seen here. Only the database can tell if it has that.
         if pages.iter().any(|page| !page.is_empty() || page.destination != self.destination) {
             let commit = self.sink.commit(&self.vocabulary, &pages)?;
@@ -216,6 +218,23 @@ impl Exporter<'_> {
             self.exported += commit.updates;
         }
         Ok(())
+    }
+
+    /// Fails if the edge waits for a take-over, as after a restore. That would forgive lost commits, so
+    /// those are looked for first.
+    fn check_is_named(&mut self, page: &Page) -> Result<()> {
+        if page.destination.generation <= self.destination.generation {
+            return Ok(());
+        }
+        let generation = self.sink.destination()?.generation;
+        if page.destination.generation <= generation {
+            return Ok(());
+        }
+        self.sink.commit(&self.vocabulary, &[&page.bare(generation)])?;
+        anyhow::bail!(
+            "the cluster has been restored, or this destination has lost its last take-over. If the \
+             export is to go on here, run this once with --take-over"
+        )
     }
 
     /// Gives each row that is set aside another try, and fails if any is left.

@@ -1,9 +1,10 @@
-//! The commands for lost disks: `backup`, `restore` and `ledger`. They need the cluster's folder.
+//! The commands for lost disks: `backup`, `restore`, `rescue` and `ledger`. They need the cluster's folder.
 
 mod backup;
 mod charter;
 mod doubts;
 mod manifest;
+mod rescue;
 mod restore;
 mod scratch;
 mod seal;
@@ -22,6 +23,8 @@ pub enum Command {
     Backup(backup::Options),
     /// Make edges' data folders from a backup.
     Restore(restore::Options),
+    /// Hand the cluster the adds on a disk that cannot join it, such as one from before a restore.
+    Rescue(rescue::Options),
     /// Deal with a ledger that has lost all its disks.
     #[command(subcommand)]
     Ledger(LedgerCommand),
@@ -51,6 +54,7 @@ impl Command {
         match self {
             Self::Backup(options) => backup::run(&options),
             Self::Restore(options) => restore::run(&options),
+            Self::Rescue(options) => rescue::run(&options),
             Self::Ledger(LedgerCommand::Seal(options)) => seal::run(&options),
             Self::Ledger(LedgerCommand::Doubts(options)) => doubts::run(&options),
         }

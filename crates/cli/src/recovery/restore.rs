@@ -19,7 +19,7 @@ use super::{
         begin_anew, for_data_folders, known_keys, next_restoration, restored_charter, seating,
     },
     manifest::Manifest,
-    scratch::{Scratch, check_is_free},
+    scratch::{Scratch, check_is_free, finish_publishing},
 };
 use crate::{answer::Answer, operator::status::survey, text::counted};
 
@@ -111,6 +111,7 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
             (it.backup_ms, it.is_of_all) == (manifest.began_ms, *all)
                 && earlier.as_ref().is_none_or(|earlier| earlier.charter == it.charter)
         };
+        finish_publishing(target, Plan::FILE_NAME)?;
         if let Some(plan) = Plan::load(target).filter(is_of_this_restore) {
             ensure!(
                 !plan.is_outdated_by(&folder.file().charter()),
@@ -191,9 +192,16 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
             "What was folded after the backup is lost. What devices still hold will count once."
         }
     };
+    let export = match *all && salvage.charter.versions.vocabulary().has_exports() {
+        true => {
+            "\nThe export waits until you name its destination: start its exporter, and do as that says."
+        }
+        false => "",
+    };
     let (count, first) = (counted(targets.len(), "data folder"), targets[0].display());
-    let text =
-        format!("Wrote {count}, from {first} on. Start each edge on its own.\n{next}{files}");
+    let text = format!(
+        "Wrote {count}, from {first} on. Start each edge on its own.\n{next}{files}{export}"
+    );
     Answer::of_change(text, json!({ "folders": targets, "backup_ms": manifest.began_ms }))
         .print(site.json)
 }
@@ -223,6 +231,9 @@ fn restore(
     // In a cluster that lives on, their carriers have handed them over.
     for ledger in salvage.charter.layout.ledgers_of(seat).filter(|_| plan.is_of_all) {
         salvage.add_batches(ledger, &mut store);
+    }
+    if plan.is_of_all {
+        salvage.hold_export(&mut store);
     }
     store.commit()?;
     drop(store);

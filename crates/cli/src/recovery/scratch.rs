@@ -13,6 +13,8 @@ use super::manifest::Snapshot;
 
 /// The name of the copies' folder in a target.
 const COPIES: &str = "driftwood.restoring";
+/// The name of a finished copy in a target, while its files are moved up one by one.
+const FINISHED: &str = "driftwood.restored";
 
 /// A folder for such copies, on the volume of a data folder, so that a copy can be renamed.
 pub struct Scratch<'a> {
@@ -58,21 +60,31 @@ impl<'a> Scratch<'a> {
             return Ok(sync()?);
         }
         check_is_free(&self.target)?;
-        let names = fs::read_dir(draft)?.map(|file| Ok(file?.file_name()));
-        let mut names = names.collect::<Result<Vec<_>>>()?;
-        // No edge may find the database without its logs.
-        names.sort_by_key(|name| (name == mark, name == SNAPSHOT_FILE));
-        for name in names {
-            fs::rename(draft.join(&name), self.target.join(&name))?;
-            sync()?;
-        }
-        Ok(())
+        fs::rename(draft, self.target.join(FINISHED))?;
+        sync()?;
+        finish_publishing(&self.target, mark)
     }
 
     fn store_in(&self, folder: TempDir) -> Result<(Store, TempDir)> {
         let options = StoreOptions { witness_folder: self.witnesses.path().into() };
         Ok((Store::open(folder.path(), options)?, folder))
     }
+}
+
+/// Moves a finished copy's files into `target`, if a killed run has left some, and no edge has run there since.
+pub fn finish_publishing(target: &Path, mark: &str) -> Result<()> {
+    let finished = target.join(FINISHED);
+    let Ok(files) = fs::read_dir(&finished) else { return Ok(()) };
+    let mut names = files.map(|file| Ok(file?.file_name())).collect::<Result<Vec<_>>>()?;
+    let is_free = names.iter().all(|name| !target.join(name).exists());
+    ensure!(is_free, "{} is not empty; move it away first", target.display());
+    // No edge may find the database without its logs.
+    names.sort_by_key(|name| (name == mark, name == SNAPSHOT_FILE));
+    for name in names {
+        fs::rename(finished.join(&name), target.join(&name))?;
+        File::open(target)?.sync_all()?;
+    }
+    Ok(fs::remove_dir(finished)?)
 }
 
 /// Fails if `target` holds more than a new volume does, or than a killed run has left.

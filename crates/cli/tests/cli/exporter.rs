@@ -189,7 +189,8 @@ fn after_a_restore_the_table_keeps_what_it_had_and_gains_what_the_backup_held() 
         desk.run("status --wait 60 --profile operator.toml");
         client.forget_read_tokens();
         bill(&mut client, &mut due, rng);
-        assert_eq!(desk.json(&once("out"))["updates"], new_updates);
+        desk.fails(&once("out"), "--take-over");
+        assert_eq!(desk.json(&(once("out") + " --take-over"))["updates"], new_updates);
         assert_eq!(bills_in_folder(&desk, "out"), due);
     }
 }

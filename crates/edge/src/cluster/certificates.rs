@@ -15,8 +15,11 @@ use ring::digest::{SHA256, digest};
 use xxhash_rust::xxh3::xxh3_64;
 
 const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE-----";
+const KEY_END: &str = "-----END PRIVATE KEY-----\n";
 /// The most introductions that clients' verifiers follow.
 const INTRODUCTIONS_MAX: usize = 6;
+/// How many authorities before those introduce the present one directly. More would not fit in a handshake.
+const SHORTCUTS_MAX: usize = 54;
 
 /// Stands for a key or a request, and gives away neither. It fits in a label of a DNS name.
 pub(crate) fn fingerprint(bytes: &[u8]) -> String {
@@ -89,10 +92,24 @@ impl Authority {
     /// A new authority, which this one introduces.
     pub fn successor(&self) -> Result<Self, rcgen::Error> {
         let key = generate_key()?;
-        let mut params = Self::params(self.cluster_id, &key);
-        params.use_authority_key_identifier_extension = true;
-        let introductions = params.signed_by(&key, &self.issuer)?.pem() + &self.introductions;
+        let introductions = self.introduce(&key)? + &self.introductions;
         Self::new(self.cluster_id, key, introductions)
+    }
+
+    /// Its introductions by each authority that is too far back for a chain. `former_keys` has one
+    /// private key in PEM for each, the oldest first.
+    pub fn shortcuts(&self, former_keys: &str) -> Result<String, rcgen::Error> {
+        let keys = Vec::from_iter(former_keys.split_inclusive(KEY_END));
+        let distant = keys.into_iter().rev().skip(INTRODUCTIONS_MAX).take(SHORTCUTS_MAX);
+        distant
+            .map(|key| Self::from_pem(self.cluster_id, key)?.introduce(self.issuer.key()))
+            .collect()
+    }
+
+    fn introduce(&self, key: &KeyPair) -> Result<String, rcgen::Error> {
+        let mut params = Self::params(self.cluster_id, key);
+        params.use_authority_key_identifier_extension = true;
+        Ok(params.signed_by(key, &self.issuer)?.pem())
     }
 
     /// An edge's private key, its certificate and the introductions, in PEM.
@@ -168,6 +185,22 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn each_of_the_last_sixty_authorities_believes_the_present_one() {
+        let (mut present, mut roots) = (Authority::generate(1).unwrap(), Vec::new());
+        let (mut former, mut keys) = (String::new(), String::new());
+        for _ in 0..70 {
+            roots.push(present.root());
+            keys += split_key(&present.to_pem()).0;
+            present = present.successor().unwrap();
+            former = present.introductions_with(&former);
+            present.introductions.clear();
+        }
+        let proof = present.endorse(b"it", &former).unwrap() + &present.shortcuts(&keys).unwrap();
+        assert!(proof.len() <= crate::tls::INTRODUCTIONS_BYTES_MAX, "{}", proof.len());
+        assert!(roots[10..].iter().all(|root| crate::tls::is_endorsed(root, b"it", &proof)));
+    }
 
     #[test]
     fn certificates_are_good_on_a_clock_that_says_1970() {

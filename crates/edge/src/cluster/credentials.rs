@@ -7,13 +7,15 @@ use std::{fs, io, path::PathBuf};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use driftwood_api::files::{read, write_public, write_secret};
-use driftwood_protocol::{Charter, EdgeId, Endorsement, Secrets, Stage};
+use driftwood_protocol::{Caller, Charter, EdgeId, Endorsement, Secrets, Stage, Stamp};
 
 use super::{
-    ClusterError, ClusterFolder, Credentials, Standing,
+    ADMINISTRATOR_ROLE, ClusterError, ClusterFolder, Credentials, Standing,
     certificates::{Authority, fingerprint, split_key},
+    folder::ADMINISTRATOR_SUBJECT,
     folder::CA_KEY,
 };
+use crate::http::Cipher;
 
 pub(crate) fn new_seal_key() -> String {
     BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>())
@@ -59,7 +61,17 @@ impl ClusterFolder {
     /// Proof that the holder of `authority/ca.key` asks for `subject`, fit for a header. Edges want
     /// that for a change of keys or seats, since a token may have been stolen.
     pub fn endorse(&self, subject: &[u8]) -> Result<String, ClusterError> {
-        Ok(self.authority()?.endorse(subject, &self.former_introductions()?)?.replace('\n', "|"))
+        let authority = self.authority()?;
+        let proof = authority.endorse(subject, &self.former_introductions()?)?;
+        Ok((proof + &authority.shortcuts(&self.former_ca_keys()?)?).replace('\n', "|"))
+    }
+
+    /// `stamp` as `/v1/write/commit` takes it from the folder's [administrator](Self::administrator).
+    pub fn seal_stamp(&self, stamp: &Stamp) -> Result<String, ClusterError> {
+        let keys = good_seal_keys(&[&self.seal_keys()?], &self.file().secrets).join("\n");
+        let outdated = || ClusterError::Refused("this folder lacks the present seal key".into());
+        let caller = Caller::new(ADMINISTRATOR_SUBJECT, ADMINISTRATOR_ROLE);
+        Ok(Cipher::new(&keys).ok_or_else(outdated)?.stamp(&caller, stamp))
     }
 
     /// The same for a charter.

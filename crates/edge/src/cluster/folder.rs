@@ -8,17 +8,19 @@ use std::{
 
 use driftwood_api::files::{FileError, read, read_toml, write_public, write_secret};
 use driftwood_lattice::Lattice;
-use driftwood_protocol::{Charter, EdgeId, Keys, Layout};
+use driftwood_protocol::{Charter, EdgeId, Keys, Layout, Storage};
 
 use super::{
     ADMINISTRATOR_ROLE, Addresses, ClusterFile, OPERATOR_ROLE, Profile, Standing, TokenSigner,
     certificates::Authority, credentials::new_seal_key, token,
 };
+use crate::driver::CLUSTER_KEY;
 
 const CLUSTER_FILE: &str = "cluster.toml";
 /// What `cluster.toml` is called until the keys are made. Keys beside it have never been used.
 const UNFINISHED_FILE: &str = "cluster.toml.unfinished";
 pub(super) const TOKEN_KEY: &str = "authority/token.key";
+pub(super) const ADMINISTRATOR_SUBJECT: &str = "administrator";
 pub(super) const CA_KEY: &str = "authority/ca.key";
 /// Longer than any one command runs.
 const ADMINISTRATOR_LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -177,7 +179,17 @@ impl ClusterFolder {
     }
 
     fn administrator_by(&self, signer: &TokenSigner) -> Result<Profile, ClusterError> {
-        self.profile(signer.mint("administrator", ADMINISTRATOR_ROLE, 0, ADMINISTRATOR_LIFETIME))
+        self.profile(signer.mint(
+            ADMINISTRATOR_SUBJECT,
+            ADMINISTRATOR_ROLE,
+            0,
+            ADMINISTRATOR_LIFETIME,
+        ))
+    }
+
+    /// Whether `disk` is that of an edge of this cluster.
+    pub fn owns(&self, disk: &mut dyn Storage) -> bool {
+        disk.get(CLUSTER_KEY).is_some_and(|owner| owner == self.file().id.to_be_bytes())
     }
 
     /// Whether `path` holds a cluster.

@@ -10,7 +10,7 @@ use driftwood_protocol::{Charter, Secrets};
 
 use super::{
     ClusterError, ClusterFolder,
-    certificates::{Authority, fingerprint},
+    certificates::{Authority, fingerprint, split_key},
     credentials::{good_seal_keys, new_seal_key},
     folder::{CA_KEY, TOKEN_KEY},
     token,
@@ -19,6 +19,8 @@ use crate::tls::{authority_fingerprint, is_endorsed};
 
 /// The introductions that edges' certificates no longer have.
 const FORMER_INTRODUCTIONS: &str = "authority/former-introductions.pem";
+/// The keys of the former CAs, by which a machine that has missed many rotations is told that it is out.
+const FORMER_CA_KEYS: &str = "authority/former-ca.key";
 
 /// A rotation that makes a secret for the whole cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -161,6 +163,12 @@ impl ClusterFolder {
 
     /// Signs with `key` from now on, which the present authority introduces.
     pub fn switch_authority(&self, key: &NewKey) -> Result<(), ClusterError> {
+        let (present, former) = (self.authority()?.to_pem(), self.former_ca_keys()?);
+        let present = split_key(&present).0;
+        // An interrupted run may have done either step.
+        if !former.contains(present) && !key.secret.starts_with(present) {
+            write_secret(&self.path().join(FORMER_CA_KEYS), &(former + present))?;
+        }
         Ok(write_secret(&self.path().join(CA_KEY), &key.secret)?)
     }
 
@@ -183,7 +191,15 @@ impl ClusterFolder {
     }
 
     pub(super) fn former_introductions(&self) -> Result<String, ClusterError> {
-        let path = self.path().join(FORMER_INTRODUCTIONS);
+        self.read_if_any(FORMER_INTRODUCTIONS)
+    }
+
+    pub(super) fn former_ca_keys(&self) -> Result<String, ClusterError> {
+        self.read_if_any(FORMER_CA_KEYS)
+    }
+
+    fn read_if_any(&self, name: &str) -> Result<String, ClusterError> {
+        let path = self.path().join(name);
         Ok(if path.exists() { read(&path)? } else { String::new() })
     }
 

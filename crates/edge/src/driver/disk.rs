@@ -10,7 +10,7 @@ use driftwood_protocol::{Start, Storage};
 use driftwood_store::{Held, Store, StoreError, Term, WitnessFlaw};
 
 /// The shell's keys lie beyond the protocol's spaces.
-pub(super) const CLUSTER_KEY: &[u8] = b"\xffcluster";
+pub(crate) const CLUSTER_KEY: &[u8] = b"\xffcluster";
 const PROBE_KEY: &[u8] = b"\xffprobe";
 
 /// So many commits within a second make the store busy, so that it uses its redo log.

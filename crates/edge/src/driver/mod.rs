@@ -26,6 +26,7 @@ use std::{
 
 use backlog::{Backlog, Queued};
 pub(crate) use committed::{Committed, weight_bytes};
+pub(crate) use disk::CLUSTER_KEY;
 use disk::Disk;
 use driftwood_flow::Date;
 use driftwood_protocol::{Edge, Millis, Output, Request, RequestId};

@@ -4,11 +4,13 @@
 //! tell it more. So whoever dials also introduces itself, with its tenure and its address.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{
         Arc, Mutex, PoisonError,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use driftwood_protocol::{Charter, EdgeId, MemberRecord, Refusal, Roster};
@@ -17,12 +19,17 @@ use tokio_util::sync::CancellationToken;
 
 use super::{DISMISSED, REPLACED, hello::require};
 
+/// Many times the pause between two dials of an edge that is turned away.
+const TURNED_AWAY_FOR: Duration = Duration::from_secs(10);
+
 /// The charter's roster, and what other edges have said of themselves beyond it.
 pub(crate) struct Directory {
     seat: EdgeId,
     pub(super) own: MemberRecord,
     charter: watch::Receiver<Arc<Charter>>,
     introduced: Mutex<Roster>,
+    /// When each retired edge was last refused a link.
+    turned_away: Mutex<BTreeMap<EdgeId, Instant>>,
     was_replaced: AtomicBool,
     was_dismissed: AtomicBool,
     was_outlived: AtomicBool,
@@ -60,6 +67,7 @@ impl Directory {
             own,
             charter,
             introduced: Mutex::default(),
+            turned_away: Mutex::default(),
             was_replaced: false.into(),
             was_dismissed: false.into(),
             was_outlived: false.into(),
@@ -128,10 +136,23 @@ impl Directory {
 
     /// What a peer that may not link is told, if it must not serve either.
     pub(super) fn last_word_for(&self, peer: Peer) -> Option<u8> {
-        match self.is_replaced(peer) {
-            true => Some(REPLACED),
-            false => self.is_retired(peer.seat).then_some(DISMISSED),
+        if self.is_replaced(peer) {
+            return Some(REPLACED);
         }
+        self.is_retired(peer.seat).then(|| {
+            let mut turned_away = self.turned_away.lock().unwrap_or_else(PoisonError::into_inner);
+            turned_away.insert(peer.seat, Instant::now());
+            DISMISSED
+        })
+    }
+
+    /// The retired edges that seem to run, and cannot hand over for want of a present certificate.
+    pub fn turned_away(&self) -> Vec<u16> {
+        let all = self.turned_away.lock().unwrap_or_else(PoisonError::into_inner);
+        all.iter()
+            .filter(|(_, at)| at.elapsed() < TURNED_AWAY_FOR)
+            .map(|(seat, _)| seat.0)
+            .collect()
     }
 
     /// Heeds what an edge that this one has dialled says in place of a heartbeat.

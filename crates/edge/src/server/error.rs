@@ -70,7 +70,7 @@ pub enum ServeError {
     #[error(
         "this edge is from before the cluster was restored. If its seat is still this machine's, move \
          its data away, give it the present cluster.toml and its keys, and start it on an empty \
-         folder. But if no edge has run on the restored folders, and this data is the one to keep, \
+         folder. `driftwood rescue` hands over the adds that only this data has. But if no edge has run on the restored folders, and this data is the one to keep, \
          delete the line `restoration` from every cluster.toml instead"
     )]
     Outlived,

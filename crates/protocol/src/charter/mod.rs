@@ -167,7 +167,7 @@ impl Charter {
         }
     }
 
-    /// The parts by which a client's token and writes are judged.
+    /// The parts by which a client's token and writes are judged, and `cluster replace` knows that keys were used.
     pub fn rules(&self) -> Self {
         Self {
             versions: self.versions.clone(),
@@ -176,6 +176,7 @@ impl Charter {
             issuers: self.issuers.clone(),
             endorsements: self.endorsements.clone(),
             restoration: self.restoration,
+            started: self.started.clone(),
             ..Self::default()
         }
     }

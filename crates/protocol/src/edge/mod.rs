@@ -71,7 +71,7 @@ pub use read_token::ReadToken;
 pub use repair::RepairWait;
 use repair::Repairs;
 pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stamp, Write};
-pub use restoring::{Salvage, copy_ledger};
+pub use restoring::{Salvage, Stranded, copy_ledger};
 use roll_call::RollCall;
 use state::State;
 pub use status::{LedgerStatus, Status};

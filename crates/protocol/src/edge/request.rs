@@ -109,7 +109,7 @@ pub enum Durability {
 }
 
 /// Writes with their identity fixed, so that repeating them changes nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     /// The digest of the application that it was made under.
     pub(crate) app: u64,

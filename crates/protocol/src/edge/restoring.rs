@@ -14,11 +14,12 @@ use driftwood_lattice::Lattice;
 use super::{
     edits::{MergedTables, batches_of_edits},
     ledger::{count_stored, store_if_new, stored_batches},
+    spool::await_take_over,
     tree::{Cells, Entries, Node, Shape, Tree},
     tuning::Tuning,
 };
 use crate::{
-    Charter, EdgeId, LedgerId, OpenError, Storage,
+    Charter, EdgeId, LedgerId, OpenError, Stamp, Storage,
     batch::{Batch, BatchId},
     storage::Space,
 };
@@ -112,6 +113,12 @@ impl Salvage {
         batches.for_each(|batch| store_if_new(batch, disk));
     }
 
+    /// Has a prepared disk wait for an operator to name the export's destination. No snapshot can tell
+    /// whether another has taken over since the backup.
+    pub fn hold_export(&self, disk: &mut dyn Storage) {
+        await_take_over(self.charter.restoration, disk);
+    }
+
     /// Counts `ledger` as its keepers will, once the charter is final. Call it once for each ledger,
     /// with a `copy` of its snapshot that is of no use afterwards.
     pub fn count(
@@ -150,6 +157,41 @@ impl Salvage {
             disk.delete_prefix(&space.key(&[]));
         }
         Tree::erase(disk);
+    }
+}
+
+/// The updates on a disk that cannot join its cluster, and that no ledger there has folded.
+pub struct Stranded {
+    /// One for each batch. Each counts once, however often it is committed.
+    pub stamps: Vec<Stamp>,
+    /// How many batches are left out, since their writes also edited tables.
+    pub with_edits: usize,
+}
+
+impl Stranded {
+    /// Reads them from the `disk` of an edge that is not running.
+    pub fn read(disk: &mut dyn Storage) -> Result<Self, OpenError> {
+        let versions = Charter::load(disk)?.ok_or(OpenError::Damaged("charter"))?.versions;
+        let vocabulary = versions.vocabulary();
+        let (with_edits, batches): (Vec<_>, _) =
+            stored_batches(disk)?.into_iter().partition(|batch| !batch.edits.is_empty());
+        let stamp = |batch: Batch| {
+            let updates = batch.updates().ok()?;
+            let tallies = updates.cells().groups().iter().map(|it| vocabulary.get(it.tally));
+            Some(Stamp {
+                declarations: tallies
+                    .map(|it| Some(it?.declaration_digest()))
+                    .collect::<Option<_>>()?,
+                batch: Some(batch.into()),
+                // It names no file, so an edge takes it only if it has those declarations.
+                ..Stamp::default()
+            })
+        };
+        let stamps = batches.into_iter().map(stamp).collect::<Option<_>>();
+        Ok(Self {
+            stamps: stamps.ok_or(OpenError::Damaged("batch"))?,
+            with_edits: with_edits.len(),
+        })
     }
 }
 

@@ -111,6 +111,13 @@ impl DrainRequest {
 }
 
 impl Page {
+    /// The same without its entries, as if of `generation`. To commit that only checks for lost commits.
+    #[must_use]
+    pub fn bare(&self, generation: u64) -> Self {
+        let destination = Destination { generation, ..self.destination };
+        Self { destination, entries: Vec::new(), ..self.clone() }
+    }
+
     /// Whether it has no entries.
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()

@@ -1,8 +1,8 @@
 //! An edge's side of the export: it hands out the start of its logs, and drops what has been committed.
 //!
 //! A restore undoes later take-overs, so it leaves two destinations that each believe that they are the one.
-//! Invariant: once an edge has dropped something since a restore, only a take-over since then displaces
-//! the destination that has it. Such a take-over has a generation above the restore's number.
+//! Invariant: a restored disk drops nothing before a take-over, which has a generation above the restore's number.
+//! One that `c662031f` has restored serves the first to come, and after its first drop yields only to such a take-over.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +29,12 @@ pub(super) fn claim(asker: Destination, disk: &mut dyn Storage) -> Destination {
         store(asker, disk);
         asker
     })
+}
+
+/// Has a restored disk serve no destination until one takes over. That one's lost commits can still be noticed.
+pub(in crate::edge) fn await_take_over(restoration: u64, disk: &mut dyn Storage) {
+    let last = destination(disk).unwrap_or(Destination { id: 0, generation: 0, commits: 0 });
+    store(Destination { generation: restoration, ..last }, disk);
 }
 
 /// It has no record until something is dropped in a restored cluster.

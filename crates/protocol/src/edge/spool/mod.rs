@@ -11,6 +11,6 @@ mod drain;
 mod log;
 mod refill;
 
-pub(super) use drain::Waits;
+pub(super) use drain::{Waits, await_take_over};
 pub(super) use log::Log;
 pub(super) use refill::{Refill, SpoolAsk, SpoolPage};
