@@ -2,7 +2,7 @@
 
 use driftwood_protocol::{
     Cell, CellInDoubt, Charter, LedgerId, Mark, Storage, SyncReply, SyncRequest, Update, Updates,
-    Upload, WriterId,
+    Upload,
     device::{Stage, WriteId},
 };
 
