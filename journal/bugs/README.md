@@ -282,6 +282,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A test of the load tool's slow link counted the sender's buffer as the phone's](test-counts-the-senders-buffer.md)
 - [Text after a claim was joined to the claim's name](text-after-a-claim.md)
 - [The third copy of a book came too late, and cost two other things](third-copy-came-too-late.md)
+- [Four gaps of the third copy, and a stamp after a seal](gaps-of-the-third-copy.md)
 - [A wiped edge answered without a safe delete that a joining edge still had](third-copy-on-a-joining-edge.md)
 - [A waiting read was answered after its role had lost the grant](threshold-after-revoke.md)
 - [A read token died at its edge's 17th power cut](token-after-17-power-cuts.md)

@@ -437,8 +437,8 @@ fn a_retired_edge_does_not_stop_while_only_it_knows_the_layout_that_lets_it() ->
 
 /// A returns with the only book that counts one add, and its successors have folded another. Says whether A
 /// must keep its book, and how many writers theirs has.
-fn meet_with_diverged_books(tuning: Tuning) -> Result<(bool, usize)> {
-    let mut world = settled_with(3, tuning)?;
+fn meet_with_diverged_books(away_ms: u64) -> Result<(bool, usize)> {
+    let mut world = settled(3)?;
     let first = world.add_at(A)?;
     world.run_for(7000)?;
     let routes = world.isolate(A);
@@ -448,7 +448,7 @@ fn meet_with_diverged_books(tuning: Tuning) -> Result<(bool, usize)> {
     world.impose(world.layout.clone(), &[B, C])?;
     world.run_for(10_000)?;
     world.add_at(B)?;
-    world.run_for(3000)?;
+    world.run_for(away_ms)?;
 
     world.network.mend(&routes);
     world.run_for(30_000)?;
@@ -458,9 +458,9 @@ fn meet_with_diverged_books(tuning: Tuning) -> Result<(bool, usize)> {
 #[test]
 fn a_keeper_does_not_adopt_totals_that_lack_what_it_has_folded_since() -> Result<()> {
     // Each side keeps its totals, unless the keeper still has the batches to add to the other's.
-    let without_logs = Tuning { retained_bytes: 0, ..Tuning::default() };
-    assert_eq!(meet_with_diverged_books(without_logs)?, (true, 1));
-    assert_eq!(meet_with_diverged_books(Tuning::default())?, (false, 2));
+    // A is retired, so it keeps those for only a minute.
+    assert_eq!(meet_with_diverged_books(120_000)?, (true, 1));
+    assert_eq!(meet_with_diverged_books(3000)?, (false, 2));
     Ok(())
 }
 

@@ -121,6 +121,29 @@ fn what_a_pair_has_folded_is_exported_though_it_loses_both_disks() -> Result<()>
 }
 
 #[test]
+fn a_write_of_a_side_of_two_is_exported_if_another_edge_has_shown_it() -> Result<()> {
+    // Each entry of a spool takes a page of its own.
+    let tuning = Tuning { unfolded_bytes: 0, page_bytes: 25, ..Tuning::default() };
+    let mut world = exporting(6, tuning)?;
+    let apart = world.cut_off(&[A, B]);
+    world.run_for(5000)?;
+    let shown = world.tally_write((relation("impressions"), 0, TallyOp::Add(5)));
+    (0..101).try_for_each(|_| world.add_at(A).and_then(|_| world.run_for(100)))?;
+    world.write_at(A, shown, false);
+    world.run_for(12_000)?;
+    let spooled = world.spooled(A);
+    assert!(spooled > 100 && world.spooled(C) == 0, "the script has gone astray");
+    let routes = world.isolate(C);
+    world.network.mend(&apart);
+    world.run_until(|it| it.impressions().is_ok_and(|it| it[3..].iter().any(|&it| it >= 5)))?;
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.run_for(20_000)?;
+    assert_eq!([A, B, C].map(|edge| world.spooled(edge)), [spooled; 3]);
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
 fn a_wiped_keeper_waits_for_an_update_that_its_mate_has_yet_to_fold() -> Result<()> {
     let mut world = exporting(3, Tuning::default())?;
     // Only B hears from both mates, so only B folds.

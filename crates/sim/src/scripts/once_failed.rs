@@ -381,3 +381,49 @@ fn what_a_seal_leaves_out_hides_no_safe_add_to_another_ledger() {
     };
     (0..12).into_par_iter().try_for_each(story).unwrap();
 }
+
+/// A's stand-ins keep the larger twin and its total, while B and C fold the other in a pact.
+#[test]
+#[should_panic(expected = "a twin hides an honest add")]
+fn known_issue_a_twin_whose_keeper_is_lost_hides_later_adds() {
+    let play = || -> Result<[u64; 2]> {
+        let mut world = settled_with(6, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+        let clone = world.fork_phone()?;
+        let routes = world.cut_off(&[B, C]);
+        world.run_for(5000)?;
+        for (phone, amount, edge) in [(0, 100, A), (clone, 1, B)] {
+            world.add_impressions(phone, amount)?;
+            world.sync(phone, edge)?;
+            world.run_for(5000)?;
+        }
+        world.wipe(A);
+        world.network.mend(&routes);
+        world.run_for(20_000)?;
+        let before = world.read_level(B, "impressions")?;
+        world.add_impressions(1, 7)?;
+        world.sync_often(1, B)?;
+        Ok([before, world.read_level(B, "impressions")?])
+    };
+    let [before, after] = play().unwrap();
+    assert_eq!(after, before + 7, "a twin hides an honest add");
+}
+
+#[test]
+#[should_panic(expected = "a twin counts in part")]
+fn known_issue_a_twin_at_a_keeper_that_a_pact_has_left_out_counts_in_part() {
+    let play = || -> Result<u64> {
+        let mut world = settled_with(6, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+        let clone = world.fork_phone()?;
+        let routes = world.cut_off(&[A, B]);
+        world.run_for(5000)?;
+        for (phone, amount, edge) in [(0, 3, A), (clone, 5, C)] {
+            world.add_impressions(phone, amount)?;
+            world.sync(phone, edge)?;
+            world.run_for(5000)?;
+        }
+        world.network.mend(&routes);
+        world.run_for(30_000)?;
+        world.read_level(A, "impressions")
+    };
+    assert_eq!(play().unwrap(), 3 + 5, "a twin counts in part");
+}

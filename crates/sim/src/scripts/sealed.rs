@@ -816,3 +816,40 @@ fn a_sealed_ledger_counts_a_safe_add_behind_a_destroyed_one() -> Result<()> {
     assert_eq!(world.cells_in_doubt()?, []);
     world.assert_count(110)
 }
+
+#[test]
+fn what_a_sealed_ledger_counts_without_a_keeper_outlives_two_disks() -> Result<()> {
+    let mut world = settled_with(6, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+    world.upload(A, 1, &[100])?;
+    world.run_for(8000)?;
+    world.lose_the_keepers();
+    world.seal_and_succeed()?;
+    world.assert_count(100)?;
+    let routes = world.isolate(C);
+    world.run_for(5000)?;
+    assert!(world.upload(A, 2, &[5])?.receipts[0].safe);
+    world.run_for(15_000)?;
+    [A, B].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.run_for(20_000)?;
+    world.upload(A, 3, &[3])?;
+    world.assert_count(108)
+}
+
+#[test]
+fn a_stamp_from_before_the_seal_counts_once_if_no_lost_total_may_have_it() -> Result<()> {
+    for edge in [A, D] {
+        let mut world = settled(6)?;
+        let [used, unused] = [world.prepare_add(A, 100)?, world.prepare_add(A, 20)?];
+        world.commit(A, &used)?;
+        world.run_for(20_000)?;
+        world.lose_the_keepers();
+        world.seal_and_succeed()?;
+        for stamp in [&unused, &used, &unused, &used] {
+            assert_eq!(world.commit(edge, stamp)?, Told::Safe);
+        }
+        world.run_for(8000)?;
+        assert_eq!(world.impressions()?, [120; 6]);
+    }
+    Ok(())
+}

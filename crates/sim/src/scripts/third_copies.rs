@@ -122,9 +122,8 @@ fn a_copy_that_comes_late_is_merged_with_what_the_keepers_have_folded_since() ->
 }
 
 #[test]
-#[should_panic(expected = "the copy is not merged")]
-fn known_issue_a_copy_that_comes_after_the_log_is_full_is_stranded() {
-    fold_on_without_the_copy(Tuning { retained_bytes: 0, ..Tuning::default() }).unwrap();
+fn a_late_copy_is_merged_however_much_the_keepers_have_folded_since() -> Result<()> {
+    fold_on_without_the_copy(Tuning { retained_bytes: 0, ..Tuning::default() })
 }
 
 #[test]

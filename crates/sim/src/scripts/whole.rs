@@ -81,6 +81,34 @@ fn a_lost_disk_leaves_the_edits_of_a_write_whose_batch_had_a_copy() -> Result<()
 }
 
 #[test]
+fn no_edit_leaves_a_side_of_two_ahead_of_the_adds_that_it_has_folded() -> Result<()> {
+    // The edge that meets them is the third keeper, or an outsider.
+    for (edges, newcomer) in [(3, C), (4, EdgeId(3))] {
+        let mut world = settled_with(edges, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+        let apart = world.cut_off(&[A, B]);
+        world.run_for(5000)?;
+        world.save_edits_and_an_add(A)?;
+        world.run_for(10_000)?;
+        assert_eq!(world.status(A).ledgers[0].behind, [C], "the script has gone astray");
+        let routes = if newcomer == C { Vec::new() } else { world.isolate(C) };
+        world.network.drops_batches = true;
+        world.network.mend(&apart);
+        let deadline = world.now + 10_000;
+        while world.parts_at(newcomer)?.0 == 0 && world.now < deadline {
+            world.run_for(1)?;
+        }
+        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+        world.run_for(100)?;
+        world.network.drops_batches = false;
+        world.network.mend(&routes);
+        world.run_for(60_000)?;
+        let parts = world.parts_at(newcomer)?;
+        assert!([(0, 0), (2, 1)].contains(&parts), "part of a write has outlived the rest");
+    }
+    Ok(())
+}
+
+#[test]
 fn the_merged_backlog_of_a_cut_off_edge_keeps_each_write_whole() -> Result<()> {
     let mut world = settled_with(3, Tuning { lone_bytes: 2000, ..Tuning::default() })?;
     let routes = world.isolate(A);

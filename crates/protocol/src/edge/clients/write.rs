@@ -305,12 +305,14 @@ impl OpenWrite {
         if lacks_file(&stamp, state) {
             return Err(Refusal::BehindStamp);
         }
-        if let Some(batch) = stamp.batch.as_ref().filter(|it| state.ledgers.is_sealed(it.id.ledger))
+        let edit = stamp.edit.as_ref().map(|bytes| state.edits.decode(bytes)).transpose()?;
+        let updates = stamp.batch.as_deref().map(Batch::updates).transpose()?.unwrap_or_default();
+        // A seal's summary tells whether it has counted, unless a total that is above the summary may have it.
+        if let Some(batch) = &stamp.batch
+            && !state.ledgers.runs_under_seal(batch.id, &updates, &mut state.tree.cells).is_empty()
         {
             return Err(Refusal::Sealed(batch.id.ledger));
         }
-        let edit = stamp.edit.as_ref().map(|bytes| state.edits.decode(bytes)).transpose()?;
-        let updates = stamp.batch.as_deref().map(Batch::updates).transpose()?.unwrap_or_default();
         // It shows without some earlier edits only once they are known to be lost, and those never become safe.
         if let Some((edit, bytes)) = edit.as_ref().zip(stamp.edit.as_ref())
             && stamp.order == Order::Free

@@ -7,7 +7,7 @@
 //! A device cannot wait for those, since a side of two never has them. So the edit has the adds in it
 //! too. An edge that gets it from a device, or from a retired edge, makes the batch again and stores it.
 //!
-//! Invariant: an edge has the edit without the batch only if the batch is folded or on three disks.
+//! Invariant: an edge has the edit without the batch only if the batch is on three disks, folded or not.
 //! No disk has the batch without the edit.
 //! Cost: the adds travel to every edge with the edit, and stay in its log as long.
 
@@ -35,7 +35,7 @@ pub(in crate::edge) fn enclose(edit: &[u8], rests_on: &DotSet) -> Bytes {
 }
 
 /// The batch of the write that made `edit`, if that had adds.
-pub(super) fn remake_batch(edit: &[u8]) -> Result<Option<Batch>, WireError> {
+pub(in crate::edge) fn remake_batch(edit: &[u8]) -> Result<Option<Batch>, WireError> {
     Ok(split_adds(edit)?.0.map(|Adds { stamps, chain, body, rests_on }| Batch {
         edits: enclose(edit, &rests_on),
         ..Batch::new(stamps.into(), chain, body)

@@ -38,7 +38,7 @@ use encoding::{Removed, decode_catalog, listed_removals, with_removals};
 use fetching::Source;
 use log::{EditLog, Origin};
 use lone::{Lone, LoneEdits};
-pub(super) use mixed::{enclose, entwine};
+pub(super) use mixed::{enclose, entwine, remake_batch};
 use news::News;
 use order::Followers;
 pub(crate) use order::Order;

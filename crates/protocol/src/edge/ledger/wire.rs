@@ -2,6 +2,7 @@
 
 use driftwood_wire::edge::{self as proto, marks, offered::Form, pact};
 
+use super::recovery::given_up::Copied;
 use super::{
     FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position, Summary,
     SummaryAsk, SummaryPage,
@@ -132,11 +133,14 @@ impl Wire for MarksMessage {
             Self::Want(ask) => marks::Message::Want(write(ask)),
             Self::Folded(answer) => marks::Message::Folded(write(answer)),
             Self::Copy(answer) => marks::Message::Copy(write(answer)),
-            Self::Copied { nonce, lacked, held_as } => marks::Message::Copied(proto::Copied {
-                nonce: *nonce,
-                lacked: opaque::write(lacked),
-                held_as: *held_as,
-            }),
+            Self::Copied(Copied { nonce, lacked, held_as, lacks_entries }) => {
+                marks::Message::Copied(proto::Copied {
+                    nonce: *nonce,
+                    lacked: opaque::write(lacked),
+                    held_as: *held_as,
+                    lacks_entries: *lacks_entries,
+                })
+            }
         })
     }
 
@@ -149,11 +153,12 @@ impl Wire for MarksMessage {
             marks::Message::Want(ask) => Self::Want(read(ask)?),
             marks::Message::Folded(answer) => Self::Folded(read(answer)?),
             marks::Message::Copy(answer) => Self::Copy(read(answer)?),
-            marks::Message::Copied(it) => Self::Copied {
+            marks::Message::Copied(it) => Self::Copied(Copied {
                 nonce: it.nonce,
                 lacked: opaque::read(it.lacked)?,
                 held_as: it.held_as,
-            },
+                lacks_entries: it.lacks_entries,
+            }),
         })
     }
 }

@@ -53,6 +53,7 @@ struct Scan {
     pass: Option<Pass>,
     /// How many batches the edge had received when it first answered.
     received: Option<u64>,
+    has_ended_a_pass: bool,
     is_done: bool,
 }
 
@@ -142,6 +143,12 @@ impl Refill {
         self.has_gaps
     }
 
+    /// Whether it has each entry that it needs of those which were in the logs when it last found a gap.
+    pub fn has_read_all_once(&self) -> bool {
+        !self.has_gaps
+            || !self.scans.is_empty() && self.scans.values().all(|it| it.has_ended_a_pass)
+    }
+
     pub fn add_gaps(&mut self, gaps: &[(WriterId, Runs)], io: &mut Io) {
         if !gaps.is_empty() {
             io.note("spool_refills_begun");
@@ -221,6 +228,7 @@ impl Scan {
             floor: 0,
             pass: None,
             received: None,
+            has_ended_a_pass: false,
             is_done: false,
         }
     }
@@ -232,7 +240,7 @@ impl Scan {
         pass.reached = page.reached;
         (self.nonce, self.ask_at, self.was_asked) = (io.links.nonce(), io.now, false);
         if let Some(pass) = self.pass.take_if(|pass| pass.reached <= self.floor) {
-            (self.floor, self.is_done) = (pass.began_at, pass.is_last);
+            (self.floor, self.has_ended_a_pass, self.is_done) = (pass.began_at, true, pass.is_last);
             self.ask_at = io.now + RETRY_MS;
         }
     }

@@ -37,6 +37,8 @@ pub(in crate::edge::ledger) struct GivenUp {
     pub checks: BTreeMap<EdgeId, Check>,
     /// A nonce, by which a [third copy](super::third_copy) says that it builds on this book.
     pub name: Option<u64>,
+    /// The nonce of each keeper's copy that is not yet confirmed, and when to tell it so next.
+    pub unconfirmed: BTreeMap<EdgeId, (u64, Millis)>,
 }
 
 pub(in crate::edge::ledger) struct Check {
@@ -53,9 +55,14 @@ pub(in crate::edge::ledger) struct Check {
 #[derive(Debug)]
 pub(in crate::edge) enum MarksMessage {
     /// "Have you counted each of these runs?"
-    Ask { nonce: u64, marks: Vec<(WriterId, Run)> },
+    Ask {
+        nonce: u64,
+        marks: Vec<(WriterId, Run)>,
+    },
     /// "I have."
-    Reached { nonce: u64 },
+    Reached {
+        nonce: u64,
+    },
     /// "I have not. Send your folded state, which I may be able to adopt."
     Want(FoldedAsk),
     /// The answer to that.
@@ -63,13 +70,24 @@ pub(in crate::edge) enum MarksMessage {
     /// From a keeper: "Keep this [third copy](super::third_copy)." A generation other than 0 names the
     /// holder's book, and the totals that this is known to have are left out.
     Copy(Box<FoldedAnswer>),
-    /// "I have it, in this book", or "I have these marks, which it lacks", or "I no longer have that book."
-    Copied { nonce: u64, lacked: Vec<(WriterId, Span)>, held_as: Option<u64> },
+    Copied(Copied),
+}
+
+/// A holder's answer to a copy.
+#[derive(Debug, Default)]
+pub(in crate::edge) struct Copied {
+    pub nonce: u64,
+    /// The holder's marks that the copy lacks. It is kept only if there are none.
+    pub lacked: Vec<(WriterId, Span)>,
+    /// Names the holder's book. `None` if it no longer has the one that the copy builds on.
+    pub held_as: Option<u64>,
+    /// The holder is still reading the spools for the copy's entries, and will answer again.
+    pub lacks_entries: bool,
 }
 
 impl From<Book> for GivenUp {
     fn from(book: Book) -> Self {
-        Self { book, checks: BTreeMap::new(), name: None }
+        Self { book, checks: BTreeMap::new(), name: None, unconfirmed: BTreeMap::new() }
     }
 }
 
@@ -134,6 +152,7 @@ impl Ledgers {
                 if !sources.is_empty() {
                     given_up.book.refill.poll(&sources, io);
                 }
+                given_up.confirm_copies(io);
                 self.given_up.insert(ledger, given_up);
             }
         }
@@ -180,9 +199,7 @@ impl Ledgers {
                 self.fold_all(ledger, tree, io);
             }
             (MarksMessage::Copy(copy), ..) => self.on_copy(from, &copy, tree, io),
-            (MarksMessage::Copied { nonce, lacked, held_as }, ..) => {
-                self.on_copied(from, ledger, nonce, lacked.into_iter().collect(), held_as, io)
-            }
+            (MarksMessage::Copied(answer), ..) => self.on_copied(from, ledger, answer, io),
             _ => {}
         }
     }

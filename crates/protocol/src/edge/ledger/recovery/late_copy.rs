@@ -5,8 +5,8 @@
 //! updates cannot be merged. So from then on each logs the batches that it folds, and adds to a late
 //! copy those that it lacks. The copy then covers the book, and is adopted like any other.
 //!
-//! Cost: up to 256 MB of disk, until every edge has answered a roll call. A log that is full is erased,
-//! since it could complete no copy.
+//! Cost: each folded batch stays on disk until every edge has answered a roll call, or has been retired.
+//! A log that lacked one could complete no copy.
 
 use super::retained_log;
 use crate::{
@@ -25,8 +25,6 @@ use crate::{
     stored,
 };
 
-/// The log may be so many times as long as the [retained log](retained_log).
-const RETAINED_LOGS: usize = 16;
 /// A holder offers its copy every second. One that is in reach has been heard within this time.
 const QUIET_MS: Millis = 30_000;
 
@@ -94,9 +92,6 @@ impl Book {
     ) {
         let Some(log) = self.recovery_log.as_mut().filter(|_| !folded.is_empty()) else { return };
         for &id in folded {
-            if log.weight_bytes >= self.retained_bytes.saturating_mul(RETAINED_LOGS) {
-                return self.end_recovery_log(disk);
-            }
             let Some(batch) = PendingLog::load(id, disk) else { continue };
             let place = [BATCHES, &(log.weight_bytes as u64).to_be_bytes()].concat();
             disk.put(&key(self.id, &place), &retained_log::encode(&batch));

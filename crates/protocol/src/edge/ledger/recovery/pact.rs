@@ -18,7 +18,7 @@ use crate::{
     EdgeId, Millis,
     edge::{
         Io,
-        ledger::book::Book,
+        ledger::{book::Book, loss::past::Past},
         message::Message,
         tree::Cells,
         tuning::{RETRY_MS, SILENCE_MS},
@@ -225,7 +225,9 @@ impl Book {
         }
         let is_overdue = self.talks.wish_at.is_some_and(|since| since + PATIENCE_MS <= io.now);
         let was_folding = self.sole_witness().is_some();
-        let is_due = is_full || is_overdue || !self.behind.is_empty();
+        // A sealed book gets no third copy, so its batches stay on their third disks. It has no new writers.
+        let is_due =
+            (is_full || is_overdue || !self.behind.is_empty()) && self.past != Past::Sealed;
         if let Pact::Bound(partner) = self.pact {
             let earlier = self.talks.earlier_arrivals.get_or_insert(arrivals);
             if is_due && *earlier > 0 && can_fold(partner, *earlier) {

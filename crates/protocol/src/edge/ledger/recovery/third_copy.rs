@@ -8,6 +8,7 @@
 //! Invariant: a folded update under a total that has left is in such a copy, or still a batch on a third disk.
 //! - While a third disk is in reach, a batch is folded only once it is there.
 //! - A carrier drops it only once two keepers' copies have it, since those two copies may not merge.
+//! - A holder confirms a copy only once it has the export's entries for it too.
 //! - What is folded with no third disk is *bare*. Totals wait at the barrier until a copy has it.
 //! - The keeper that is left out folds nothing that a copy lacks: see [`Book::mind_pact`].
 //!
@@ -15,7 +16,10 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use super::{given_up::MarksMessage, pact::Pact};
+use super::{
+    given_up::{Copied, GivenUp, MarksMessage},
+    pact::Pact,
+};
 use crate::{
     EdgeId, Layout, LedgerId, Millis, OpenError, Storage,
     batch::BatchId,
@@ -125,7 +129,7 @@ impl FoldedAsk {
 }
 
 impl Book {
-    /// Whether fewer than three keepers are known to have the folded part. A sealed one gets no copy.
+    /// Whether fewer than three keepers are known to have the folded part. No pair folds a sealed one.
     pub(in crate::edge::ledger) fn is_short(&self) -> bool {
         1 + self.mates.len() < DISKS + self.behind.len() && self.past != Past::Sealed
     }
@@ -169,6 +173,24 @@ impl Book {
     /// Whether a holder's copy has all of a batch.
     pub(in crate::edge::ledger) fn has_copied(&self, id: BatchId) -> bool {
         self.third_copy.kept.as_ref().is_some_and(|it| it.marks.covers(id.writer, id.run()))
+    }
+}
+
+impl GivenUp {
+    /// Confirms the copies that have come, once it has their entries. Until then it asks for patience.
+    ///
+    /// Both partners wait together, since each copy begins the reading of their spools again.
+    pub(super) fn confirm_copies(&mut self, io: &mut Io) {
+        let (ledger, lacks_entries) = (self.book.id, !self.book.refill.has_read_all_once());
+        self.unconfirmed.retain(|&keeper, (nonce, tell_at)| {
+            if !lacks_entries || *tell_at <= io.now {
+                *tell_at = io.now + RETRY_MS;
+                let answer =
+                    Copied { nonce: *nonce, lacked: Vec::new(), held_as: self.name, lacks_entries };
+                io.send(keeper, Message::Marks(ledger, MarksMessage::Copied(answer)));
+            }
+            lacks_entries
+        });
     }
 }
 
@@ -286,9 +308,8 @@ impl Ledgers {
         let (book, held_as) = (&mut held.book, *held.name.get_or_insert_with(|| io.links.nonce()));
         // The book that had the other totals has been erased since.
         if ![0, held_as].contains(&copy.generation) {
-            let answer =
-                MarksMessage::Copied { nonce: copy.ticket, lacked: Vec::new(), held_as: None };
-            return io.send(from, Message::Marks(ledger, answer));
+            let answer = Copied { nonce: copy.ticket, ..Copied::default() };
+            return io.send(from, Message::Marks(ledger, MarksMessage::Copied(answer)));
         }
         let has_news = copy.marks.iter().any(|(it, span)| !book.has_folded(it, span.run()));
         let ahead = if has_news { book.marks_ahead_of(copy) } else { Vec::new() };
@@ -309,22 +330,25 @@ impl Ledgers {
             book.checkpoint(&mut tree.cells, io.disk);
             held.checks.clear();
         }
-        let answer =
-            MarksMessage::Copied { nonce: copy.ticket, lacked: ahead, held_as: Some(held_as) };
-        io.send(from, Message::Marks(ledger, answer));
+        if ahead.is_empty() {
+            held.unconfirmed.insert(from, (copy.ticket, io.now));
+        } else {
+            let (nonce, held_as) = (copy.ticket, Some(held_as));
+            let answer = Copied { nonce, lacked: ahead, held_as, lacks_entries: false };
+            io.send(from, Message::Marks(ledger, MarksMessage::Copied(answer)));
+        }
     }
 
-    /// A holder has all of a copy, unless that `lacked` some of what it had before, or built on
-    /// another book than the one that is `held_as`.
+    /// A holder has all of a copy, unless that `lacked` some of what it had before, built on another
+    /// book than the one that is `held_as`, or `lacks_entries`.
     pub(super) fn on_copied(
         &mut self,
         from: EdgeId,
         ledger: LedgerId,
-        nonce: u64,
-        lacked: Marks,
-        held_as: Option<u64>,
+        Copied { nonce, lacked, held_as, lacks_entries }: Copied,
         io: &Io,
     ) {
+        let lacked = Marks::from_iter(lacked);
         let Some(book) = self.books.get_mut(&ledger) else { return };
         let can_cover = lacked.iter().all(|(it, span)| book.has_counted(it, span.run()));
         let (is_settled, copy) = (!book.is_in_doubt(), &mut book.third_copy);
@@ -332,7 +356,10 @@ impl Ledgers {
         let Some(sent) = copy.sent.take_if(|it| (it.holder, it.nonce) == (holder, nonce)) else {
             return;
         };
-        if sent.held_as.is_some() && sent.held_as != held_as {
+        if lacks_entries {
+            let lost_at = io.now + 2 * RETRY_MS + io.links.patience_ms();
+            copy.sent = Some(Sent { lost_at, ..sent });
+        } else if sent.held_as.is_some() && sent.held_as != held_as {
             sent.bare_from.into_iter().for_each(|it| copy.note_bare(it));
             (copy.kept, copy.send_at) = (None, io.now);
         } else if lacked.is_empty() {

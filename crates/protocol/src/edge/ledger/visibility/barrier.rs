@@ -23,6 +23,7 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
+        edits::{Missing, Page, remake_batch},
         ledger::{
             Ledgers, Offered,
             book::Book,
@@ -105,6 +106,33 @@ fn objection(book: &Book, to: EdgeId, message: &Message, is_serving: bool) -> Op
     }
 }
 
+/// An edit must not outlive the adds of its write. Those that only a `bare` book has go with it, as batches.
+fn enclose_bare_adds(clearance: Clearance, message: &Message, bare: &[(u64, &Book)]) -> Clearance {
+    let edits = match message {
+        _ if bare.is_empty() || matches!(clearance, Clearance::Held | Clearance::Dropped) => {
+            return clearance;
+        }
+        Message::Edits { edits, .. } | Message::Page { page: Page::Logged(edits), .. } => edits,
+        Message::Answer(answer) => match &answer.edits {
+            Missing::Logged(edits) | Missing::State { unsettled: edits, .. } => edits,
+        },
+        _ => return clearance,
+    };
+    let is_bare = |batch: &Batch| {
+        let BatchId { ledger, writer, .. } = batch.id;
+        bare.iter().any(|(_, it)| it.id == ledger && it.has_folded(writer, batch.id.run()))
+    };
+    let batches = edits.iter().filter_map(|edit| remake_batch(edit).ok()?).filter(is_bare);
+    match (Vec::from_iter(batches), clearance) {
+        (batches, Clearance::RestingOnReceiver { mut enclosed, ledgers }) => {
+            enclosed.extend(batches);
+            Clearance::RestingOnReceiver { enclosed, ledgers }
+        }
+        (batches, clearance) if batches.is_empty() => clearance,
+        (enclosed, _) => Clearance::RestingOnReceiver { enclosed, ledgers: Vec::new() },
+    }
+}
+
 impl Barrier {
     pub fn is_exposed(&self, id: BatchId) -> bool {
         self.places.contains_key(&id)
@@ -181,11 +209,13 @@ impl Ledgers {
         self.pending.get(id).is_some_and(|held| held.has_edits)
     }
 
-    /// Sends a message with edits. It waits as totals do, if one of them may belong to an exposed batch.
+    /// Sends a message with edits. It passes the barrier as totals do, if one of them may belong to an
+    /// exposed batch or to a bare book.
     pub fn send_edits(&self, to: EdgeId, message: Message, io: &mut Io) {
-        match self.barrier.exposed.range(..self.barrier.edits_end).next() {
-            Some(_) => io.links.send_totals(to, message),
-            None => io.send(to, message),
+        let is_exposed = self.barrier.exposed.range(..self.barrier.edits_end).next().is_some();
+        match is_exposed || self.books.values().any(|it| it.bare_from().is_some()) {
+            true => io.links.send_totals(to, message),
+            false => io.send(to, message),
         }
     }
 
@@ -348,7 +378,8 @@ impl Ledgers {
         let bare = Vec::from_iter(bare.filter(|(_, book)| !self.cannot_copy(book, io)));
         let Barrier { exposed, places, receivers, next_place, .. } = &mut self.barrier;
         let (now, piece_bytes) = (io.now, self.tuning.piece_bytes);
-        io.links.release(*next_place, now, |links, to, message, place, waited_ms| {
+        let barrier = *next_place;
+        let mut clear = |links: &Links, to, message: &Message, place: u64, waited_ms: Millis| {
             let counted = bare.iter().filter(|(from, _)| *from <= place);
             let is_serving = links.is_serving(to, now);
             let objections =
@@ -396,6 +427,9 @@ impl Ledgers {
             let enclosed =
                 enclosed.into_iter().filter_map(|id| PendingLog::load(id, io.disk)).collect();
             Clearance::RestingOnReceiver { enclosed, ledgers: ledgers.collect() }
+        };
+        io.links.release(barrier, now, |links, to, message, place, waited_ms| {
+            enclose_bare_adds(clear(links, to, message, place, waited_ms), message, &bare)
         });
     }
 

@@ -1,0 +1,44 @@
+# Four gaps of the third copy, and a stamp after a seal
+
+All had been found by reading. Each now has a script in the simulator, which failed first.
+
+| Bug | How it showed | Test |
+|---|---|---|
+| A sealed ledger had no third copy | 105, where 108 were safe | `what_a_sealed_ledger_counts_without_a_keeper_outlives_two_disks` |
+| The copy lacked the export's entries | 1 of 102 updates was exported | `a_write_of_a_side_of_two_is_exported_if_another_edge_has_shown_it` |
+| Edits left ahead of their book | A write's rows outlived its add | `no_edit_leaves_a_side_of_two_ahead_of_the_adds_that_it_has_folded` |
+| A late copy was stranded once the log was full | 4 in place of 5 | `a_late_copy_is_merged_however_much_the_keepers_have_folded_since` |
+| An unused stamp was in doubt after a seal | Refused, and never counted | `a_stamp_from_before_the_seal_counts_once_if_no_lost_total_may_have_it`, `unused-stamp-is-in-doubt-after-a-seal` |
+
+## Choices
+
+**The sealed ledger.** To copy it, a holder would need its doubts and its provisional state too. But it has no new writers, so its backlog is finite, and a pair need not fold it. The pact is still made, so a partner can still vouch for a wiped one.
+Its export waits for the third keeper or its successor, which by default takes the same ten minutes as a pact's patience.
+
+**The export's entries.** Sending them with the copy has no bound, since a side of two may have folded for days. So the holder confirms a copy only once it has the entries, or has read each spool once, and until then asks for patience.
+It does not wait for its refill to end: that needs the keepers to fold their backlog, which one whose partner has died cannot, and its totals would wait for good. Both partners are confirmed together, or one's next copy would restart the reading for the other without end.
+
+**The edits.** Holding them as totals are held would stop a keeper that needs its edits before it can have the book. But an edit has its write's adds in it, and a message can enclose batches. So an edit that leaves a bare book takes its batch along, and nothing waits. Edges of `c662031f` understand that.
+
+**The late copy.** To stop folding when the log is full fills the same disk, and memory too, and stops the export. So the log just has no limit. It costs a copy of each batch for as long as some edge is neither back nor retired.
+
+**The stamp.** A device's update was already judged by the seal. A commit now is too, and is refused only if that puts it in doubt.
+
+## What is left
+
+An edge that is catching up, and is sent whole tables and several pages of carried batches, gets the rows before the book, with the adds of only the newest edits. It has then lost its own disk, so the pair's would be the second and third.
+
+Two bugs of clones stay, each now with a test that is expected to fail. Both need a running clone or a hostile phone.
+
+- **A twin at a keeper that a pact has left out counts in part.** The pair has folded those stamps, and cannot tell the twin from a resend.
+- **A twin whose keeper is lost hides later adds.** Its stand-ins have the batch, but its mates have folded those stamps. A script without a pact did not show it.
+
+| Cure | Why not |
+|---|---|
+| Stand-ins keep the admission, and pass it on | The other keepers may fold first, on the word of the wiped one's successor, or in a pact |
+| That successor gives no evidence until it has caught up | One dead edge then stops the folding, and a pact still defeats it |
+| A total leaves only once a mate has admitted its writes | A side with one keeper would count no phone's adds |
+| Count a batch that contradicts a mark under a new writer | A hostile phone can match the hash, and an honest clone's shared writes would double |
+| Raise the book to the total | If the total is from three lost disks, its writers' resends would double |
+
+These were argued, and not built. What would do is a digest of each folded write.
