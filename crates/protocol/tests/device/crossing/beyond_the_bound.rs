@@ -408,3 +408,22 @@ impl Visitor {
         }
     }
 }
+
+#[test]
+fn deletes_and_caps_still_come_from_an_edge_that_answers_no_question() {
+    let cap = Write::Tally(id("hits"), 1.into(), TallyOp::Add(9));
+    let cases =
+        [(carrying_nothing(), Write::Table(delete("items", 1))), (without_the_file(2), cap)];
+    for ((mut scene, mut visitor), removal) in cases {
+        scene.write(2, removal);
+        scene.cluster.run(2_000);
+        let phone = &mut visitor.phone;
+        let mut session = phone.device.begin_sync();
+        while session.outcome().is_none() {
+            let (exchange, mut reply) = phone.send(&mut scene.cluster, 2, &session);
+            reply.relay.answer.clear();
+            phone.device.receive(0, &mut phone.disk, &mut session, &exchange, &reply).unwrap();
+        }
+        assert_eq!(visitor.listed(), [0]);
+    }
+}
