@@ -31,7 +31,7 @@ An edge that is catching up, and is sent whole tables and several pages of carri
 Two bugs of clones stay, each now with a test that is expected to fail. Both need a running clone or a hostile phone.
 
 - **A twin at a keeper that a pact has left out counts in part.** The pair has folded those stamps, and cannot tell the twin from a resend.
-- **A twin whose keeper is lost hides later adds.** Its stand-ins have the batch, but its mates have folded those stamps. A script without a pact did not show it.
+- **A twin whose keeper is lost hides later adds.** Its stand-ins have the batch, but its mates have folded those stamps.
 
 | Cure | Why not |
 |---|---|

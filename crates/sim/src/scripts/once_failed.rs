@@ -388,6 +388,8 @@ fn what_a_seal_leaves_out_hides_no_safe_add_to_another_ledger() {
 fn known_issue_a_twin_whose_keeper_is_lost_hides_later_adds() {
     let play = || -> Result<[u64; 2]> {
         let mut world = settled_with(6, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+        world.add_impressions(0, 1)?;
+        world.sync_often(0, A)?;
         let clone = world.fork_phone()?;
         let routes = world.cut_off(&[B, C]);
         world.run_for(5000)?;
@@ -413,6 +415,8 @@ fn known_issue_a_twin_whose_keeper_is_lost_hides_later_adds() {
 fn known_issue_a_twin_at_a_keeper_that_a_pact_has_left_out_counts_in_part() {
     let play = || -> Result<u64> {
         let mut world = settled_with(6, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+        world.add_impressions(0, 1)?;
+        world.sync_often(0, A)?;
         let clone = world.fork_phone()?;
         let routes = world.cut_off(&[A, B]);
         world.run_for(5000)?;
@@ -425,5 +429,5 @@ fn known_issue_a_twin_at_a_keeper_that_a_pact_has_left_out_counts_in_part() {
         world.run_for(30_000)?;
         world.read_level(A, "impressions")
     };
-    assert_eq!(play().unwrap(), 3 + 5, "a twin counts in part");
+    assert_eq!(play().unwrap(), 1 + 3 + 5, "a twin counts in part");
 }
