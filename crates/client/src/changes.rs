@@ -20,6 +20,7 @@ pub struct Changes<'a> {
     cursor: Option<String>,
     stream: Option<Stream>,
     has_failed: bool,
+    is_late: bool,
 }
 
 /// A step in a stream of changes.
@@ -27,7 +28,7 @@ pub struct Changes<'a> {
 pub enum Event {
     /// Forget all rows. The changes up to the next `Current` are a snapshot.
     Reset,
-    /// Take these rows out, then put those in.
+    /// Take these rows out, then put those in. There are none if only [`Changes::is_late`] has changed.
     Change(Change),
     /// The snapshot is complete.
     Current,
@@ -47,7 +48,8 @@ struct Frame {
 impl Client {
     /// Follows `relation`: from an earlier [`Changes::cursor`], or else from a snapshot.
     pub fn changes(&mut self, relation: &str, cursor: Option<String>) -> Changes<'_> {
-        Changes { client: self, relation: relation.into(), cursor, stream: None, has_failed: false }
+        let relation = relation.into();
+        Changes { client: self, relation, cursor, stream: None, has_failed: false, is_late: false }
     }
 }
 
@@ -55,6 +57,11 @@ impl Changes<'_> {
     /// Where to resume, once all the events so far have been applied.
     pub fn cursor(&self) -> Option<&str> {
         self.cursor.as_deref()
+    }
+
+    /// Whether the rows may be over five seconds old, as of the last event. A page would then not be current.
+    pub fn is_late(&self) -> bool {
+        self.is_late
     }
 
     fn next_event(&mut self) -> Result<Event, Error> {
@@ -67,6 +74,7 @@ impl Changes<'_> {
                 if let Some((_, token)) = frame.id.as_deref().and_then(split_event_id) {
                     self.client.tokens.note_streamed(token);
                 }
+                self.is_late = frame.is_late();
                 self.cursor = frame.id.or(self.cursor.take());
                 return Ok(event);
             }
@@ -112,6 +120,14 @@ impl Frame {
                 _ => {}
             }
         }
+    }
+
+    fn is_late(&self) -> bool {
+        #[derive(serde::Deserialize)]
+        struct Dated {
+            late: bool,
+        }
+        serde_json::from_str(&self.data).is_ok_and(|Dated { late }| late)
     }
 
     /// `None` if the stream is worth opening again.

@@ -34,7 +34,7 @@ pub fn run(Options { name, snapshot, cursor, connection }: Options) -> Result<()
     let mut changes = client.changes(&name, cursor);
     // The rows so far, while a snapshot is arriving.
     let mut snapshot_rows = None;
-    let mut may_be_older = false;
+    let (mut may_be_older, mut is_late) = (false, false);
     while let Some(event) = changes.next() {
         let event = match event {
             Err(Error::Refused { code: ErrorCode::Behind | ErrorCode::Conflict, message })
@@ -47,7 +47,15 @@ pub fn run(Options { name, snapshot, cursor, connection }: Options) -> Result<()
             }
             event => event?,
         };
+        if event != Event::Reset && is_late != changes.is_late() {
+            is_late = changes.is_late();
+            match is_late {
+                true => eprintln!("The edge is late: these rows may not be current."),
+                false => eprintln!("The edge is current again."),
+            }
+        }
         let (text, mut json) = match event {
+            Event::Change(change) if change == Change::default() => continue,
             Event::Reset => {
                 snapshot_rows = Some(0);
                 let may_be_older = std::mem::take(&mut may_be_older);
@@ -72,6 +80,9 @@ pub fn run(Options { name, snapshot, cursor, connection }: Options) -> Result<()
             }
         };
         json["cursor"] = json!(changes.cursor());
+        if changes.is_late() {
+            json["late"] = json!(true);
+        }
         if as_json || !text.is_empty() {
             Answer::new(text, json).print_item(as_json)?;
         }

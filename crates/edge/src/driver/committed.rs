@@ -1,6 +1,9 @@
 //! What a read sees: the core, just after a commit.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, btree_map::Entry},
+};
 
 use driftwood_flow::{App, Claims, Key, RelationId, Replica, SliceWatch, Value};
 use driftwood_protocol::{Edge, Millis, ReadToken, Refusal, Status, device::DeviceError};
@@ -20,6 +23,8 @@ pub(crate) struct Committed<'a> {
     pub disk_failure: Option<&'a Failure>,
     /// Whether some commits are only in the redo log.
     pub(super) has_logged: bool,
+    /// Each waiting stream asks, after each commit.
+    pub(super) is_current: OnceCell<bool>,
 }
 
 impl Committed<'_> {
@@ -51,7 +56,7 @@ impl Committed<'_> {
 
     /// Whether the rows have all that is five seconds old, as far as the edge can tell.
     pub fn is_current(&self) -> bool {
-        !self.is_stale() && self.edge.is_current(self.now)
+        *self.is_current.get_or_init(|| !self.is_stale() && self.edge.is_current(self.now))
     }
 
     pub fn misses_edges(&self) -> bool {
@@ -141,6 +146,7 @@ impl Committed<'_> {
     /// The recent changes of what `claims` may see of `relation`, which are recorded from the first call on.
     pub fn feed(&mut self, claims: &Claims, relation: RelationId) -> Result<&Feed, Failure> {
         self.open_for(claims, relation)?;
+        let is_late = !self.is_current();
         let app = self.edge.replica().app();
         let feed = if app.is_sliced(relation) {
             let streamed = Streamed::Slice(relation, app.slice_name(relation, claims));
@@ -151,7 +157,7 @@ impl Committed<'_> {
                     let watch = self.edge.watch_slice(claims, relation);
                     let watch =
                         watch.ok_or_else(|| Failure::new(ErrorCode::Overloaded, message))?;
-                    let feed = entry.insert(Feed::new());
+                    let feed = entry.insert(Feed::new(is_late));
                     feed.slice_watch = Some(watch);
                     feed
                 }
@@ -161,10 +167,11 @@ impl Committed<'_> {
         } else {
             self.feeds.entry(Streamed::Whole(relation)).or_insert_with(|| {
                 self.edge.watch(relation);
-                Feed::new()
+                Feed::new(is_late)
             })
         };
         feed.used_at = self.now;
+        feed.note_lateness(is_late);
         Ok(feed)
     }
 
@@ -205,8 +212,14 @@ mod tests {
         let (layout, disk) = (Layout::for_edges(1), &mut MemoryStorage::default());
         let edge = &mut Edge::open(app.into(), layout, EdgeId(0), start, disk, 0).unwrap();
         let feeds = &mut BTreeMap::new();
-        let mut committed =
-            Committed { edge, feeds, now: 0, disk_failure: None, has_logged: false };
+        let mut committed = Committed {
+            edge,
+            feeds,
+            now: 0,
+            disk_failure: None,
+            has_logged: false,
+            is_current: OnceCell::new(),
+        };
         let cursor = committed.feed(&Claims::default(), table).unwrap().head();
 
         committed.now += 2 * FEED_KEPT_MS;

@@ -35,6 +35,8 @@ pub(crate) struct Feed {
     head: Cursor,
     steps: VecDeque<Arc<Step>>,
     weight_bytes: usize,
+    /// Whether the edge was not current when that was last noted.
+    is_late: bool,
     /// When a stream last looked. One that is waiting looks after every commit.
     pub(super) used_at: Millis,
 }
@@ -46,19 +48,31 @@ pub(crate) struct Cursor {
     step: u64,
 }
 
-/// What one commit changed.
+/// What one commit changed. It has no rows if that is only whether the edge is current.
 pub(crate) struct Step {
     pub removed: Vec<Row>,
     pub added: Vec<Row>,
+    pub is_late: bool,
     /// The place after it.
     pub cursor: Cursor,
     pub weight_bytes: usize,
 }
 
 impl Feed {
-    pub fn new() -> Self {
-        let head = Cursor { feed: rand::random(), step: 0 };
-        Self { slice_watch: None, head, steps: VecDeque::new(), weight_bytes: 0, used_at: 0 }
+    pub fn new(is_late: bool) -> Self {
+        let (head, steps) = (Cursor { feed: rand::random(), step: 0 }, VecDeque::new());
+        Self { slice_watch: None, head, steps, weight_bytes: 0, is_late, used_at: 0 }
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.is_late
+    }
+
+    /// Records a step if the edge has become late, or current again. So a resumed stream is told too.
+    pub(super) fn note_lateness(&mut self, is_late: bool) {
+        if std::mem::replace(&mut self.is_late, is_late) != is_late {
+            self.push(std::iter::empty(), std::iter::empty());
+        }
     }
 
     pub fn head(&self) -> Cursor {
@@ -75,7 +89,9 @@ impl Feed {
 
     pub fn record(&mut self, changes: &Changes) {
         match changes.is_break() {
-            true => *self = Self { slice_watch: self.slice_watch.take(), ..Self::new() },
+            true => {
+                *self = Self { slice_watch: self.slice_watch.take(), ..Self::new(self.is_late) }
+            }
             false => self.push(changes.removed(), changes.added()),
         }
     }
@@ -96,6 +112,7 @@ impl Feed {
         self.steps.push_back(Arc::new(Step {
             removed,
             added,
+            is_late: self.is_late,
             cursor: self.head,
             weight_bytes: weight,
         }));
@@ -147,7 +164,7 @@ mod tests {
 
     #[test]
     fn a_cursor_is_honoured_until_its_next_step_leaves_the_buffer() {
-        let mut feed = Feed::new();
+        let mut feed = Feed::new(false);
         let start = feed.head();
         feed.push(empty(), once(row(BUFFER_BYTES / 2)));
         let middle = feed.head();
@@ -160,7 +177,7 @@ mod tests {
 
     #[test]
     fn an_endless_step_leaves_a_gap_that_no_cursor_crosses() {
-        let mut feed = Feed::new();
+        let mut feed = Feed::new(false);
         let before = feed.head();
         feed.push(empty(), repeat(row(1000)));
         assert!(feed.after(before).is_none());
@@ -169,8 +186,8 @@ mod tests {
 
     #[test]
     fn a_cursor_of_another_feed_or_of_the_future_is_not_honoured() {
-        let feed = Feed::new();
-        assert!(feed.after(Feed::new().head()).is_none());
+        let feed = Feed::new(false);
+        assert!(feed.after(Feed::new(false).head()).is_none());
         assert!(feed.after(Cursor { step: 1, ..feed.head() }).is_none());
     }
 }

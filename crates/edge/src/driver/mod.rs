@@ -345,6 +345,7 @@ impl Driver {
             now,
             disk_failure: outage.failure(),
             has_logged: disk.has_logged(),
+            is_current: Default::default(),
         };
         committed.serve(reads);
         self.shell.is_indexing = self.edge.index_more(INDEXED_ROWS_PER_TURN);

@@ -9,6 +9,8 @@
 //! Invariant: slowness ends no stream. Its client would come back for a snapshot, here or at another
 //! edge, and that work would make edges slower still (`journal/bugs/one-slow-edge.md`).
 //!
+//! Invariant: an event says `late` unless its edge was current, and an empty `change` says when that alone has changed.
+//!
 //! Cost: streams that wait at one cursor share one look by the core, and its JSON.
 
 use std::{convert::Infallible, fmt::Display, future::ready, iter::once, sync::Arc};
@@ -25,7 +27,7 @@ use axum::{
 use driftwood_flow::{App, Key, RelationId, Row, Value};
 use driftwood_protocol::{Caller, ReadToken, Refusal};
 use futures_util::{StreamExt, stream};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::{Service, Shared, auth, body, reply, single_flight::SingleFlight};
 use crate::{
@@ -76,7 +78,16 @@ struct Subject {
 /// What a stream sends next, charged until it is sent.
 enum Progress {
     Steps(Vec<Arc<Step>>, Share),
-    Snapshot(Vec<Row>, Share),
+    Snapshot { rows: Vec<Row>, is_late: bool, share: Share },
+}
+
+/// The data of an event, and whether its rows may be over five seconds old.
+#[derive(Serialize)]
+struct Dated<T> {
+    #[serde(flatten)]
+    data: T,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    late: bool,
 }
 
 type Events = Box<dyn Iterator<Item = Event> + Send>;
@@ -97,6 +108,7 @@ struct SharedEvents {
 ///
 /// Server-sent events. `reset`: forget all rows; a snapshot follows. `change`: apply this `Change`.
 /// `current`: the snapshot is complete. `error`: an `ErrorBody`, and the stream ends.
+/// The data of `change` and `current` has `"late": true` if a page would not be current.
 #[utoipa::path(
     get, path = "/v1/relations/{name}/changes", tag = "read",
     params(("name" = String, Path, description = "A variable or a view"), ChangesQuery),
@@ -125,7 +137,7 @@ pub(super) async fn changes(
     let (buffers, looked_at) = (service.buffers.clone(), subject.clone());
     let first = service.inbox.read(move |committed| {
         committed.check_stale(false)?;
-        look(committed, &looked_at, cursor, &buffers)
+        look(committed, &looked_at, cursor, &buffers)?.ok_or_else(Failure::overloaded)
     });
     let first = first.await?;
     let rest = stream::unfold(
@@ -197,7 +209,7 @@ async fn wait_for_steps(
     Some(Arc::new(SharedEvents { events, cursor, _share }))
 }
 
-/// Waits for something after `cursor`.
+/// Waits for something after `cursor`, and for room to send it.
 async fn wait(service: &Service, subject: Arc<Subject>, cursor: Cursor) -> Result<Look, Failure> {
     let buffers = service.buffers.clone();
     let progress = service.inbox.wait(move |committed| {
@@ -205,7 +217,7 @@ async fn wait(service: &Service, subject: Arc<Subject>, cursor: Cursor) -> Resul
             || committed.is_out_of_service()
             || committed.want_index(subject.relation)
                 && !subject.feed(committed).is_ok_and(|feed| feed.head() == cursor);
-        has_moved.then(|| look(committed, &subject, Some(cursor), &buffers))
+        has_moved.then(|| look(committed, &subject, Some(cursor), &buffers).transpose())?
     });
     progress.await?
 }
@@ -221,23 +233,27 @@ impl Subject {
     }
 }
 
+/// `None` if there is no room for it now.
 fn look(
     committed: &mut Committed,
     subject: &Subject,
     cursor: Option<Cursor>,
     buffers: &Budget,
-) -> Result<Look, Failure> {
+) -> Result<Option<Look>, Failure> {
     subject.check(committed)?;
     committed.check_stale(!committed.is_out_of_service())?;
     let (relation, app) = (subject.relation, committed.replica().app().clone());
-    let charge = |bytes| reply::charge(buffers, bytes);
-    let token = committed.read_token(None, relation, &Key::new([]));
+    let charge = |bytes| reply::charge(buffers, bytes).ok();
     let feed = subject.feed(committed)?;
-    let head = feed.head();
-    if let Some(steps) = cursor.and_then(|cursor| feed.after(cursor)) {
-        let steps: Vec<_> = steps.cloned().collect();
-        let share = charge(steps.iter().map(|step| step.weight_bytes).sum())?;
-        return Ok(Look { progress: Progress::Steps(steps, share), cursor: head, token, app });
+    let (head, is_late) = (feed.head(), feed.is_late());
+    let steps = cursor.and_then(|cursor| feed.after(cursor)).map(|it| Vec::from_iter(it.cloned()));
+    let found = |progress, committed: &mut Committed| {
+        let token = committed.read_token(None, relation, &Key::new([]));
+        Look { progress, cursor: head, token, app: app.clone() }
+    };
+    if let Some(steps) = steps {
+        let share = charge(steps.iter().map(|step| step.weight_bytes).sum());
+        return Ok(share.map(|share| found(Progress::Steps(steps, share), committed)));
     }
     let rows = committed.replica().read_for(&subject.caller.claims, relation);
     if rows.len() > SNAPSHOT_ROWS_MAX {
@@ -247,11 +263,13 @@ fn look(
     // A product's rows are built for each reader.
     let built_columns = if rows.is_product() { app[relation].columns.len() } else { 0 };
     let row_bytes = SNAPSHOT_ROW_BYTES + built_columns * size_of::<Value>();
-    let mut share = charge(rows.len() as usize * row_bytes)?;
+    let Some(mut share) = charge(rows.len() as usize * row_bytes) else { return Ok(None) };
     let rows = Vec::from_iter(rows.iter());
     // An event is small, but for its last row.
-    share.merge(charge(rows.iter().map(|row| weight_bytes(row)).max().unwrap_or(0))?);
-    Ok(Look { progress: Progress::Snapshot(rows, share), cursor: head, token, app })
+    let widest_bytes = rows.iter().map(|row| weight_bytes(row)).max().unwrap_or(0);
+    let Some(widest) = charge(widest_bytes) else { return Ok(None) };
+    share.merge(widest);
+    Ok(Some(found(Progress::Snapshot { rows, is_late, share }, committed)))
 }
 
 /// Lazy, so that only one event at a time is held as JSON.
@@ -264,16 +282,19 @@ fn events(service: &Service, relation: RelationId, next: Result<Look, Failure>) 
     };
     let token = service.keyring.keys().cipher.read_token(&token);
     let id = move |cursor: &dyn Display| format!("{cursor}.{token}");
-    let change = move |removed: &[Row], added: &[Row]| {
+    let change = move |removed: &[Row], added: &[Row], late| {
         let json = |rows: &[Row]| rows.iter().map(|row| row_to_json(&app[relation], row)).collect();
-        event("change", &Change { removed: json(removed), added: json(added) })
+        event(
+            "change",
+            &Dated { data: Change { removed: json(removed), added: json(added) }, late },
+        )
     };
     match progress {
         Progress::Steps(steps, share) => Box::new(steps.into_iter().map(move |step| {
             let _charged = &share;
-            change(&step.removed, &step.added).id(id(&step.cursor))
+            change(&step.removed, &step.added, step.is_late).id(id(&step.cursor))
         })),
-        Progress::Snapshot(rows, share) => {
+        Progress::Snapshot { rows, is_late, share } => {
             let nothing = serde_json::Map::new();
             // Its id is no cursor, so a client that resumes in mid-snapshot gets another reset.
             let reset = event("reset", &nothing).id(id(&"none"));
@@ -288,13 +309,14 @@ fn events(service: &Service, relation: RelationId, next: Result<Look, Failure>) 
                     bytes += weight_bytes(&row);
                     part.push(row);
                 }
-                (!part.is_empty()).then(|| change(&[], &part))
+                (!part.is_empty()).then(|| change(&[], &part, is_late))
             });
-            Box::new(once(reset).chain(parts).chain([event("current", &nothing).id(id(&cursor))]))
+            let end = event("current", &Dated { data: nothing, late: is_late }).id(id(&cursor));
+            Box::new(once(reset).chain(parts).chain([end]))
         }
     }
 }
 
-fn event(name: &str, data: &impl serde::Serialize) -> Event {
+fn event(name: &str, data: &impl Serialize) -> Event {
     Event::default().event(name).json_data(data).expect("events are plain data")
 }
