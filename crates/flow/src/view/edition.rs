@@ -52,12 +52,6 @@ impl App {
         self.has_edition(other.edition(relation)) && lookups(self) == lookups(other)
     }
 
-    /// Whether some bounds of `relation` are rounded to limits that its edition does not name.
-    pub fn has_stacked_gates(&self, relation: RelationId) -> bool {
-        let is_stacked = |lookup: &CarrierLookup| !lookup.is_direct && lookup.limits.is_some();
-        self.get(relation).is_some() && Cut::of(self, relation).lookups.iter().any(is_stacked)
-    }
-
     /// Whether both have `relation`, with the same columns and for any data the same rows.
     pub fn reads_alike(&self, other: &Self, relation: RelationId) -> bool {
         let meaning = |app: &Self| {

@@ -263,6 +263,11 @@ impl Session {
         self.downloads.retain(|&other| other != relation);
         Ok(())
     }
+
+    /// Has it fetch and check all of `lists` again, so it no longer matters how old the last ones were.
+    fn fetch_afresh(&mut self, lists: Vec<RelationId>) {
+        (self.downloads, self.checking, self.has_stale_list) = (lists, Checking::NotBegun, false);
+    }
 }
 
 impl Device {
@@ -548,7 +553,7 @@ impl Device {
         if self.receive_losses(disk, reply)? {
             // The request was made in ignorance, so the reply is of no other use.
             session.deliveries.restart();
-            (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
+            session.fetch_afresh(self.readable());
             return Ok(false);
         }
         if !exchange.request.relay.question.is_empty() {
@@ -585,7 +590,7 @@ impl Device {
     ) -> Result<bool, DeviceError> {
         let mark = std::mem::replace(&mut session.subscription_mark, self.record.subscription_mark);
         if mark != self.record.subscription_mark {
-            (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
+            session.fetch_afresh(self.readable());
             if !self.unreflected.is_empty() {
                 session.shown_by = ShownBy::Unknown;
             }
@@ -653,7 +658,7 @@ impl Device {
             }
             Some(Verdict::Lost) if !session.has_reset => {
                 self.begin_reset(disk);
-                (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
+                session.fetch_afresh(self.readable());
                 (session.has_reset, session.is_edge_behind) = (true, false);
             }
             Some(Verdict::Pending(ticket)) if check.ticket != Some(ticket) => {
@@ -697,7 +702,7 @@ impl Device {
         self.retries_waiting = true;
         session.deliveries.retry_waiting();
         self.refetch_outdated(disk);
-        (session.downloads, session.checking) = (self.readable(), Checking::NotBegun);
+        session.fetch_afresh(self.readable());
         Ok(())
     }
 

@@ -263,6 +263,28 @@ impl OwnAdds {
         slots
     }
 
+    /// Has reads see what a device's batch writes to cells that merge by max. Its adds have no priors.
+    pub fn show_levels(
+        &mut self,
+        id: BatchId,
+        updates: &Updates,
+        ledgers: &mut Ledgers,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let mut levels =
+            self.begin(id, updates, None, tree).map_or(Vec::new(), |it| it.levels(tree));
+        levels.retain(|&(slot, level)| tree.shown_at(slot) < level);
+        for &(slot, level) in &levels {
+            tree.show_add(slot, level, std::iter::empty(), io.disk);
+        }
+        if !levels.is_empty() {
+            io.note("levels_overlaid");
+            ledgers.note_overlaid(id, false, io);
+            self.folded_rounds = 0;
+        }
+    }
+
     /// Has reads see what another edge's do.
     pub fn hear(&mut self, bounds: &Bounds, ledgers: &mut Ledgers, tree: &mut Tree, io: &mut Io) {
         if tree.hear_bounds(&bounds.totals, io.disk) {

@@ -659,3 +659,35 @@ fn an_updated_game_saves_what_its_own_file_allows_until_an_edge_says_otherwise()
     phone.update(up_to(2));
     assert!(matches!(show(&mut phone, 2), Err(DeviceError::AgainstPolicy(_))));
 }
+
+#[test]
+fn an_edge_that_lacks_the_phones_file_calls_no_list_current() {
+    let with_view = |more| {
+        let view = format!(
+            "CREATE VIEW fresh AS SELECT c.id FROM campaigns c
+               LEFT JOIN impressions i ON i.campaign = c.id LEFT JOIN clicks k ON k.campaign = c.id
+             WHERE i.count < c.cap AND k.count % 2 = 0 {more};
+             GRANT SELECT ON fresh TO phone;"
+        );
+        file("", "", &[CLICKS, &view].concat())
+    };
+    let (old, mut cluster) = (with_view(""), Cluster::with_campaigns());
+    let [clicks, fresh] = ["clicks", "fresh"].map(|name| old.find(name).unwrap());
+    cluster.stop_relaying();
+    cluster.apply(0, old.clone());
+    cluster.run(5_000);
+    cluster.cut_off.insert(2);
+    cluster.apply(0, with_view("UNION SELECT campaign FROM clicks WHERE count >= 50"));
+    let mut phone = Phone::built_with(old.clone(), "a", "phone");
+    phone.device.subscribe(&mut phone.disk, fresh).unwrap();
+    assert!(phone.sync(&mut cluster, 0).current);
+    cluster.run(5_000);
+
+    // The later file lists this key, and the earlier sends nothing of it.
+    cluster.write(2, Write::Tally(clicks, 77.into(), TallyOp::Add(60)));
+    assert!(!phone.sync(&mut cluster, 2).current);
+    cluster.cut_off.clear();
+    cluster.run(5_000);
+    assert!(phone.sync(&mut cluster, 2).current);
+    assert!(phone.device.holder().read(fresh).unwrap().iter().any(|row| row[0] == 77.into()));
+}

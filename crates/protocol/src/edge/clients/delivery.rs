@@ -26,6 +26,8 @@ pub(super) struct Delivery {
     in_doubt: Runs,
     /// For another ledger's batch: this edge's totals reflect it only once a keeper has answered.
     inquiry: Option<Inquiry>,
+    /// Another ledger's batch, if it writes to a cell that merges by max.
+    with_levels: Option<Updates>,
     answer: Option<Standing>,
     /// The totals that came with it.
     totals: Option<KeepersTotals>,
@@ -95,6 +97,8 @@ impl Delivery {
             let untried = state.ledgers.keepers_to_try(id.ledger, io).into_iter().rev().collect();
             Inquiry { batch, untried, asked: None }
         });
+        let with_levels = inquiry.is_some() && state.tree.cells.has_levels(updates.cells());
+        let with_levels = with_levels.then(|| updates.clone());
         let was_sealed = state.ledgers.is_sealed(id.ledger);
         let under_seal = state.ledgers.runs_under_seal(id, updates, &mut state.tree.cells);
         // A new batch is on its way to the keepers, whose answers confirm it.
@@ -108,6 +112,7 @@ impl Delivery {
             under_seal,
             in_doubt: Runs::default(),
             inquiry,
+            with_levels,
             answer,
             totals: None,
             further,
@@ -176,6 +181,18 @@ impl Delivery {
     /// Whether it is for a ledger of which no keeper has answered.
     pub fn is_unanswered(&self, ledgers: &Ledgers) -> bool {
         !ledgers.speaks_for(self.id.ledger) && self.answer.is_none()
+    }
+
+    /// If the batch is safe and no keeper has answered, has this side show its writes to sets, flags,
+    /// maxima and minima, as it does a stamp's.
+    pub fn show_levels(&self, state: &mut State, io: &mut Io) {
+        let State { ledgers, tree, own_adds, .. } = state;
+        if let Some(updates) = &self.with_levels
+            && self.is_unanswered(ledgers)
+            && self.receipt(ledgers).safe
+        {
+            own_adds.show_levels(self.id, updates, ledgers, tree, io);
+        }
     }
 
     /// Whether the counts that devices are sent have this batch.

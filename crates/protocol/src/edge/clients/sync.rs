@@ -131,7 +131,7 @@ impl OpenSync {
         }
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, state, io);
         let deliveries = Vec::from_iter(batches.into_iter().map(start));
-        Ok(Self {
+        let sync = Self {
             deliveries,
             prices,
             declined,
@@ -147,7 +147,12 @@ impl OpenSync {
             claims: caller.claims.clone(),
             version: request.version,
             patient_until: io.now + DETOUR_MS,
-        })
+        };
+        let lacking = sync.lacking(state);
+        if !sync.relay.carried.covers(&lacking) {
+            state.edits.seek(&lacking, io.now);
+        }
+        Ok(sync)
     }
 
     /// A device that must go elsewhere for its lists is told at once. It will be made safe there.
@@ -174,10 +179,16 @@ impl OpenSync {
             && (self.patient_until <= now || self.coverage(state) != Coverage::Lacking)
     }
 
+    /// The edits that the device has shown, and this edge does not.
+    fn lacking(&self, State { edits, .. }: &State) -> DotSet {
+        let mut lacking = self.relay.shown.difference(edits.safe.catalog().seen());
+        self.downloads.iter().for_each(|it| _ = lacking.merge(&edits.safe.lacking(it)));
+        lacking
+    }
+
     fn coverage(&self, state: &State) -> Coverage {
-        let (safe, RelayRequest { shown, carried, offers, .. }) = (&state.edits.safe, &self.relay);
-        let mut lacking = shown.difference(safe.catalog().seen());
-        self.downloads.iter().for_each(|download| _ = lacking.merge(&safe.lacking(download)));
+        let (safe, RelayRequest { carried, offers, .. }) = (&state.edits.safe, &self.relay);
+        let lacking = self.lacking(state);
         let mut wanted = if carried.covers(&lacking) { lacking.clone() } else { DotSet::new() };
         // A device has no basis for a download whose edits it carries. So those are wanted, though others lack.
         if wanted != lacking {
@@ -259,6 +270,7 @@ impl OpenSync {
         state: &mut State,
         io: &mut Io,
     ) -> Vec<Bytes> {
+        self.deliveries.iter().for_each(|it| it.show_levels(state, io));
         let relay = if has_lists { self.relay(state, io) } else { RelayReply::default() };
         let wants_edits = matches!(relay.coverage, Coverage::Wants(_));
         let is_ahead = relay.coverage == Coverage::Lacking;
@@ -299,9 +311,8 @@ impl OpenSync {
         self.declined.iter().for_each(|it| reply.receipts[it.upload].safe = false);
         let downloads = self.downloads.iter().filter(|_| has_lists);
         let (app, lacks_file) = (version.app.clone(), self.version > version.id());
-        // The device's later file may have the same edition, with limits that these bounds do not suit.
-        reply.may_be_stale |=
-            lacks_file && downloads.clone().any(|it| app.has_stacked_gates(it.relation));
+        // Even in the same edition, the device's later file may need rows or bounds that this one does not send.
+        reply.may_be_stale |= lacks_file;
         let takes_removals = self.relay.takes_part();
         let answer = |download: &download::Request| {
             let safe = &mut state.edits.safe;

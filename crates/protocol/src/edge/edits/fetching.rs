@@ -3,6 +3,7 @@
 //! The edge that takes one tells its links the dots, and the others tell those below them in the tree.
 //! Each asks *one* edge for what it lacks, so an edit crosses to each edge once, unless it comes
 //! before an earlier one. A digest in every hello finds whatever was lost, and the repair is the same question.
+//! If a device has shown edits that are too large for it to carry, the edge also [seeks](Search) a quicker source.
 //!
 //! Invariant: an edge merges a peer's edit only once it has all that the peer had before that edit.
 //! Otherwise a row that an earlier edit had removed could show after the edit. The peer has all of
@@ -19,12 +20,16 @@ use crate::{
         Io,
         links::{Session, Written},
         message::{Message, Topic},
-        tuning::RETRY_MS,
+        tuning::{DETOUR_MS, RETRY_MS, ROUND_MS},
     },
 };
 
 /// A slow edge repeats all its news to about this many links in a round.
 const TOLD_PER_ROUND: usize = 6;
+/// A device waits as long as a search gives three silent peers.
+const SEARCH_STEP_MS: Millis = DETOUR_MS / 3;
+/// A device can name any dots, so a search for more runs than this is not made.
+const SOUGHT_RUNS_MAX: usize = 64;
 
 /// A peer, as somewhere to get edits from.
 #[derive(Default)]
@@ -35,6 +40,17 @@ pub(super) struct Source {
     early: Option<Fetched>,
     /// How many of its hellos in a row have had another digest. One may be chance: an edit was on its way.
     differed: usize,
+}
+
+/// Asks one peer after another for edits that some edge has shown a device. The peer that announced
+/// them first may be slow, and the others announce them only by their hellos.
+#[derive(Default)]
+pub(super) struct Search {
+    dots: DotSet,
+    /// The last is being asked.
+    tried: Vec<EdgeId>,
+    /// When to try the next peer. Once none is left, when another search may begin.
+    next_at: Millis,
 }
 
 struct Fetched {
@@ -104,6 +120,9 @@ impl Edits {
         source.asked = None;
         if edits.is_empty() {
             (source.has, source.early) = (DotSet::default(), None);
+            if self.search.tried.last() == Some(&from) {
+                self.search.next_at = io.now;
+            }
             return Ok(());
         }
         let decode = |bytes: Bytes| Ok((self.decode(&bytes)?, bytes));
@@ -152,9 +171,52 @@ impl Edits {
         }
     }
 
+    /// A device waits for `dots`, and cannot bring them.
+    pub fn seek(&mut self, dots: &DotSet, now: Millis) {
+        let Search { dots: sought, next_at, .. } = &mut self.search;
+        let dots = dots.joined(sought);
+        if dots.runs().len() <= SOUGHT_RUNS_MAX && (!sought.is_empty() || *next_at <= now) {
+            *sought = dots;
+        }
+    }
+
+    /// Stays with a peer for as long as that delivers, so that a slow link carries at most a page twice.
+    fn advance_search(&mut self, io: &mut Io) {
+        let Search { dots, tried, next_at } = &mut self.search;
+        if dots.is_empty() {
+            return;
+        }
+        let left = dots.difference(self.latest.catalog().seen());
+        let has_advanced = std::mem::replace(dots, left) != *dots;
+        if dots.is_empty() {
+            return self.search = Search::default();
+        }
+        if tried.last().is_some_and(|&it| has_advanced || io.links.is_receiving(it, Topic::Edits)) {
+            *next_at = io.now + SEARCH_STEP_MS;
+        }
+        let is_idle = |peer: &EdgeId| {
+            self.sources.get(peer).is_none_or(|it| it.asked.is_none() && it.early.is_none())
+        };
+        if *next_at <= io.now {
+            let untried = io.links.alive(io.now).filter(|it| !tried.contains(it) && is_idle(it));
+            let has_them = |peer: &_| self.sources.get(peer).is_some_and(|it| it.has.covers(dots));
+            let Some(peer) = untried.max_by_key(has_them) else {
+                return self.search = Search { next_at: io.now + ROUND_MS, ..Search::default() };
+            };
+            tried.push(peer);
+            *next_at = io.now + SEARCH_STEP_MS;
+        }
+        if let Some(peer) = tried.last().copied().filter(is_idle) {
+            io.note("edits_sought");
+            self.sources.entry(peer).or_default().asked = Some((dots.clone(), io.now + RETRY_MS));
+            io.send(peer, Message::Want(dots.clone()));
+        }
+    }
+
     /// Asks for edits that peers have, each from one of them.
     pub fn fetch(&mut self, io: &mut Io) {
         self.take_early(io);
+        self.advance_search(io);
         let seen = self.latest.catalog().seen();
         let (mut coming, mut waiting) = (DotSet::default(), DotSet::default());
         for (&peer, source) in &mut self.sources {

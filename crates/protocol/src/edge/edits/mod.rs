@@ -35,7 +35,7 @@ pub(super) use deferred::DeferredStamp;
 use driftwood_flow::{App, Author, Catalog, Edit, Key, LargeJoin, RelationId, Replica};
 use driftwood_lattice::{DotSet, Lattice};
 use encoding::{Removed, decode_catalog, listed_removals, with_removals};
-use fetching::Source;
+use fetching::{Search, Source};
 use log::{EditLog, Origin};
 use lone::{Lone, LoneEdits};
 pub(super) use mixed::{enclose, entwine, remake_batch};
@@ -90,6 +90,7 @@ pub(super) struct Edits {
     pub unsettled: Unsettled,
     digest: Option<u64>,
     sources: BTreeMap<EdgeId, Source>,
+    search: Search,
     transfer: Option<Transfer>,
 }
 
@@ -156,6 +157,7 @@ impl Edits {
             unsettled,
             digest: None,
             sources: BTreeMap::new(),
+            search: Search::default(),
             transfer: Transfer::load(disk)?,
         };
         edits.derive_views(checkpoint_bytes >= PARALLEL_START_BYTES);

@@ -163,7 +163,13 @@ impl Cells {
         self.app.get(tally).is_some_and(Relation::is_exported)
     }
 
-    /// Whether those of any tally do.
+    /// Whether some cell of `list` merges by max.
+    pub fn has_levels(&self, list: &CellList) -> bool {
+        let kinds = list.groups().iter().filter_map(|it| self.app.get(it.tally)?.tally_kind());
+        kinds.map(|kind| kind.combine()).any(|it| it == Combine::Max)
+    }
+
+    /// Whether the updates to any tally go to the spool.
     pub fn has_exports(&self) -> bool {
         self.has_exports
     }
