@@ -43,6 +43,7 @@ pub(super) enum Source {
     Aims,
     Silences,
     Export,
+    Slowdowns,
 }
 
 pub(super) struct Dice {

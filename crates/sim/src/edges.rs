@@ -20,6 +20,7 @@ use super::{
     packs::Packs,
     record::{Claim, Reading, Record},
     schema::relation,
+    sources::{Sights, TURN_MAX_MS},
     world::{Event, World},
 };
 
@@ -77,6 +78,8 @@ pub(super) struct EdgeNode {
     pub commits_until: Millis,
     /// The same for every turn, whether it writes or not: the edge is starved of its core.
     pub turn_ms: u64,
+    /// When it was last so slow that it may have seemed silent.
+    pub slow_until: Millis,
 }
 
 pub(super) struct Process {
@@ -84,6 +87,7 @@ pub(super) struct Process {
     /// In memory, so a restart loses them.
     pub packs: Packs,
     pub shown: Shown,
+    pub sights: Sights,
     inbox: Vec<Event>,
     /// When each open request was taken.
     open: BTreeMap<RequestId, Millis>,
@@ -189,6 +193,13 @@ impl World {
         }
     }
 
+    fn judge_current(&mut self, id: EdgeId, clock: Millis) -> Result<()> {
+        match self.mix.has_slow_edges {
+            true => self.check_sources(id, clock),
+            false => self.check_currency(id, clock),
+        }
+    }
+
     pub fn run_edge(&mut self, id: EdgeId) -> Result<()> {
         let now = self.now;
         let node = self.node(id);
@@ -234,7 +245,7 @@ impl World {
             if disk.is_full && !disk.is_rotten() {
                 outputs.into_iter().try_for_each(|output| self.release(id, output))?;
                 self.wake(id, PROBE_MS);
-                self.check_currency(id, clock)?;
+                self.judge_current(id, clock)?;
                 return self.check_knows_it_is_behind(id);
             }
             (process.is_frozen, *thawed_at) = (false, now);
@@ -258,6 +269,9 @@ impl World {
                 let node = self.node(id);
                 node.commits_until =
                     now + node.turn_ms + if has_written { node.commit_ms } else { 0 };
+                if node.commits_until > now + TURN_MAX_MS {
+                    node.slow_until = node.commits_until;
+                }
                 self.note_commit(id, &before)?;
                 if has_written || is_starting {
                     self.check_edge(id)?;
@@ -266,7 +280,7 @@ impl World {
                     self.note_left_out(id);
                 }
                 self.note_edges_charter(id)?;
-                self.check_currency(id, clock)?;
+                self.judge_current(id, clock)?;
                 outputs.into_iter().try_for_each(|output| self.release(id, output))?;
                 match &self.node(id).process {
                     Some(process) if !dies => {
@@ -356,6 +370,7 @@ impl World {
                     edge,
                     packs: Packs::new(),
                     shown: Shown::default(),
+                    sights: Sights::default(),
                     inbox,
                     open,
                     wrote,
@@ -438,6 +453,9 @@ impl World {
         let node = &mut self.edges[usize::from(id.0)];
         if let Some(process) = &mut node.process {
             process.shown.note(id, reading.shared_by(&process.edge), &self.record, now);
+            if self.mix.has_slow_edges {
+                process.sights.note(id, &process.edge, &self.record, now);
+            }
         }
         node.reading.advance(reading).with_context(|| format!("edge {id}"))?;
         if let Some(process) = node.process.as_ref().filter(|_| node.is_damaged || !node.was_whole)

@@ -47,6 +47,7 @@ pub(super) enum Undo {
     FreePhoneDisk(usize),
     Mend(Vec<Route>),
     EndGhost,
+    SpeedUp(EdgeId),
 }
 
 impl World {
@@ -226,6 +227,7 @@ impl World {
             Undo::FreeDisk(edge) => self.node(edge).disk.is_full = false,
             Undo::FreePhoneDisk(phone) => self.phones[phone].folder.disk.is_full = false,
             Undo::EndGhost => self.end_ghost(),
+            Undo::SpeedUp(edge) => self.speed_up(edge),
             Undo::Mend(routes) => self.network.mend(&routes),
         }
     }

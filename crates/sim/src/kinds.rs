@@ -18,6 +18,7 @@ const KINDS: &[&str] = &[
     "--forks",
     "--upgrades",
     "--slow-links",
+    "--slow-edges",
     "--healing",
     "--export",
     "--slices",
@@ -85,6 +86,9 @@ const PAIRS: &[&str] = &[
     "--days --slices",
     "--tokens --upgrades",
     "--tokens --seals",
+    "--slow-edges --absences",
+    "--slow-edges --changes",
+    "--slow-edges --waves",
     "--waves",
     "--waves --changes",
 ];
@@ -136,6 +140,9 @@ pub(super) struct Kind {
     /// Give the links between edges so little bandwidth that messages queue, also after healing.
     #[arg(long, conflicts_with = "calm")]
     slow_links: bool,
+    /// Have disks be slow, edges starved of their cores and links late, among rarer faults.
+    #[arg(long, conflicts_with = "calm")]
+    slow_edges: bool,
     /// Set `replace-after` to a few seconds, and have edges, racks and pairs of keepers silent for longer.
     #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "restores"])]
     healing: bool,
@@ -192,6 +199,7 @@ impl Kind {
         let mix = if self.waves { mix.with_waves(seed) } else { mix };
         let mix = if self.slices { mix.with_slices(seed) } else { mix };
         let mix = if self.healing { mix.with_healing(seed) } else { mix };
+        let mix = if self.slow_edges { mix.with_slow_edges(seed) } else { mix };
         let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };
         let mix = if self.large_summaries { mix.with_large_summaries(seed) } else { mix };
         let mix = if self.days { mix.with_days(seed) } else { mix };

@@ -34,6 +34,8 @@ mod scripts;
 mod seals;
 mod sides;
 mod slices;
+mod slowness;
+mod sources;
 mod spread;
 mod tokens;
 mod twins;

@@ -42,6 +42,8 @@ pub(super) struct Mix {
     pub has_slices: bool,
     /// The SQL file has policies, and phones' roles and claims keep changing.
     pub has_tokens: bool,
+    /// Disks are slow, edges starved and links late.
+    pub has_slow_edges: bool,
     /// Keepers are away for long, and in the end one is gone for good.
     pub has_absences: bool,
     /// In the end a ledger loses all its disks, and is sealed.
@@ -105,6 +107,7 @@ impl Mix {
             day_ms: None,
             has_slices: false,
             has_tokens: false,
+            has_slow_edges: false,
             has_absences: false,
             has_a_seal: false,
             change_gap_ms: None,
@@ -257,6 +260,26 @@ impl Mix {
         self.capacity = Some(Capacity { bytes_per_s, latency_ms });
         self.tuning.piece_bytes = 400;
         self
+    }
+
+    /// The same, with slow edges. Other faults are rarer, and most links lose nothing, since "current" is
+    /// judged only where links have worked for seconds.
+    pub fn with_slow_edges(mut self, seed: u64) -> Self {
+        let rng = &mut StdRng::seed_from_u64(seed.rotate_left(40));
+        if self.edges < 4 {
+            self.edges = pick(rng, &[3, 6, 6, 9, 12]);
+        }
+        self.edges = self.edges.min(15);
+        self.duration_ms = self.duration_ms.max(rng.random_range(30_000..45_000));
+        (self.fault_gap_ms, self.action_gap_ms) = (8 * self.fault_gap_ms, 2 * self.action_gap_ms);
+        if rng.random_bool(0.8) {
+            (self.weather.loss, self.weather.stragglers) = (0.0, 0.0);
+        }
+        Self { has_slow_edges: true, ..self }
+    }
+
+    pub fn has_waves(&self) -> bool {
+        self.tuning.busy_totals < Tuning::default().busy_totals
     }
 
     /// The same, with a tree of two or three levels. Its edges are always busy, or now and then.

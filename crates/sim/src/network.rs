@@ -29,8 +29,12 @@ pub(super) type Route = (EdgeId, EdgeId);
 
 #[derive(Default)]
 pub(super) struct Network {
-    /// How many partitions cut each route.
-    cuts: BTreeMap<Route, u32>,
+    pub now: Millis,
+    /// How many partitions cut each route, and since when any has.
+    cuts: BTreeMap<Route, (u32, Millis)>,
+    /// When each route was last cut, lost a message or let one straggle.
+    failed_at: BTreeMap<Route, Millis>,
+    delays: BTreeMap<Route, Delay>,
     /// Batches are lost, while gossip gets through.
     pub drops_batches: bool,
     /// When a message last arrived by each route.
@@ -47,18 +51,74 @@ pub(super) struct Network {
     pub sent_bytes: BTreeMap<Route, u64>,
 }
 
+/// A queue on a route, which fills for a while.
+struct Delay {
+    began_at: Millis,
+    filling_since: Option<Millis>,
+    /// When the last message that it has delayed arrives.
+    drained_at: Millis,
+}
+
 impl Network {
     pub fn cut(&mut self, routes: &[Route]) {
-        routes.iter().for_each(|&route| *self.cuts.entry(route).or_default() += 1);
+        for &route in routes {
+            let (cuts, since) = self.cuts.entry(route).or_default();
+            *since = if *cuts == 0 { self.now } else { *since };
+            *cuts += 1;
+        }
     }
 
     pub fn is_cut(&self, route: Route) -> bool {
-        self.cuts.get(&route).is_some_and(|&cuts| cuts > 0)
+        self.cut_at(route).is_some()
+    }
+
+    /// Since when the route has been cut, if it is.
+    pub fn cut_at(&self, route: Route) -> Option<Millis> {
+        self.cuts.get(&route).filter(|it| it.0 > 0).map(|it| it.1)
+    }
+
+    /// Whether every message has got through, or will in its turn, ever `since`.
+    pub fn has_worked(&self, route: Route, since: Millis) -> bool {
+        !self.is_cut(route) && self.failed_at.get(&route).is_none_or(|&at| at < since)
+    }
+
+    /// From now on, messages take ever longer. They keep coming, so the route never seems dead.
+    pub fn delay(&mut self, route: Route) {
+        let now = self.now;
+        self.delays.retain(|&other, it| {
+            other != route || it.filling_since.is_some() || it.drained_at > now
+        });
+        let delay = Delay { began_at: now, filling_since: None, drained_at: now };
+        self.delays.entry(route).or_insert(delay).filling_since.get_or_insert(now);
+    }
+
+    pub fn end_delays(&mut self, edge: EdgeId) {
+        let routes = self.delays.iter_mut().filter(|it| it.0.0 == edge || it.0.1 == edge);
+        routes.for_each(|(_, delay)| delay.filling_since = None);
+    }
+
+    /// When the earliest queue began to fill that has delayed messages on some of `routes` after `since`.
+    pub fn delayed_from(&self, routes: impl Fn(Route) -> bool, since: Millis) -> Option<Millis> {
+        let delays =
+            self.delays.iter().filter(|&(&route, it)| routes(route) && it.drained_at > since);
+        delays.map(|(_, it)| it.began_at).min()
+    }
+
+    /// What a filling queue adds to the way of a message.
+    fn delay_ms(&mut self, route: Route) -> u64 {
+        let Some(Delay { filling_since, drained_at, .. }) = self.delays.get_mut(&route) else {
+            return 0;
+        };
+        if let Some(since) = *filling_since {
+            *drained_at = (self.now + (self.now - since) / 2).max(*drained_at);
+        }
+        drained_at.saturating_sub(self.now)
     }
 
     pub fn mend(&mut self, routes: &[Route]) {
         for route in routes {
-            self.cuts.entry(*route).and_modify(|cuts| *cuts = cuts.saturating_sub(1));
+            self.cuts.entry(*route).and_modify(|(cuts, _)| *cuts = cuts.saturating_sub(1));
+            self.failed_at.insert(*route, self.now);
         }
     }
 }
@@ -81,10 +141,12 @@ impl World {
             !self.network.is_cut(route)
                 && self.network.chokes.get(&route).is_none_or(|&most| message.len() <= most)
                 && self.queue(route, message.len()).is_some_and(|ms| {
+                    let ms = ms + self.network.delay_ms(route);
                     self.drawing_from(Source::Link(route), |world| world.travel_after(ms, arrival))
                 })
         };
         if !is_on_time {
+            self.network.failed_at.insert(route, self.now);
             self.network.troubled_until.insert(route, self.now + STRAGGLE_MS);
         }
     }

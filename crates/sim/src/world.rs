@@ -85,6 +85,8 @@ pub(super) enum Event {
     Absence,
     /// Some edges fall silent for longer than `replace-after`.
     Silence,
+    /// Some edge, its disk or its links get slow.
+    Slowdown,
     /// This edge goes away again, for so long.
     Flap(EdgeId, u64),
     /// Some administrator starts to change the cluster.
@@ -166,6 +168,9 @@ impl World {
         if self.mix.has_absences {
             self.after(2000, Event::Absence);
         }
+        if self.mix.has_slow_edges {
+            self.after(4000, Event::Slowdown);
+        }
         if self.mix.replace_after_s.is_some() {
             self.after(2000, Event::Silence);
         }
@@ -196,13 +201,13 @@ impl World {
         anyhow::ensure!(end < 3_600_000, "the history has gone on for an hour");
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) {
             let ((at, _), event) = next.remove_entry();
-            self.now = at;
+            (self.now, self.network.now) = (at, at);
             match self.source_of(&event) {
                 Some(source) => self.drawing_from(source, |world| world.handle(event))?,
                 None => self.handle(event)?,
             }
         }
-        self.now = end;
+        (self.now, self.network.now) = (end, end);
         Ok(())
     }
 
@@ -216,6 +221,7 @@ impl World {
             Event::Export => Source::Export,
             Event::Absence => Source::Absences,
             Event::Silence | Event::Flap(..) => Source::Silences,
+            Event::Slowdown => Source::Slowdowns,
             Event::Change => Source::Changes,
             &Event::Round(administrator) => Source::Administrator(administrator),
             Event::Part(attempt) => Source::Download(attempt.phone),
@@ -255,7 +261,9 @@ impl World {
             }
             Event::Absence if self.mix.has_absences => self.start_absence()?,
             Event::Absence => {}
-            Event::Silence | Event::Flap(..) if self.now >= self.mix.duration_ms => {}
+            Event::Silence | Event::Flap(..) | Event::Slowdown
+                if self.now >= self.mix.duration_ms => {}
+            Event::Slowdown => self.slow_down(),
             Event::Silence => self.start_silence()?,
             Event::Flap(edge, for_ms) => self.go_away(edge, for_ms)?,
             Event::Aim(disks) => self.aim_a_loss(disks)?,
@@ -334,7 +342,9 @@ impl World {
 
     /// Ends every fault that is due to end, at once.
     pub fn undo_everything(&mut self) {
-        self.events.retain(|_, event| !matches!(event, Event::Silence | Event::Flap(..)));
+        self.events.retain(|_, event| {
+            !matches!(event, Event::Silence | Event::Flap(..) | Event::Slowdown)
+        });
         let undos = self.events.extract_if(.., |_, event| matches!(event, Event::Undo(_)));
         for (_, event) in Vec::from_iter(undos) {
             self.after(0, event);

@@ -1,8 +1,9 @@
 //! Whether this edge may call a page or a list *current*.
 //!
-//! It needs evidence about each edge that it is linked to: that it has all which that edge had five
-//! seconds ago, or that it has found the edge silent while it was itself running on time. Hellos give
-//! that evidence. The [ages](super::tree) of reports do the same for the edges further away.
+//! The rule: for each source of writes, it has all that the source had five seconds ago, or has found
+//! the source silent while it was itself running on time. The sources are its linked edges, whose hellos
+//! give that evidence, and its sibling subtrees, whose reports do by their [ages](super::tree). Its own
+//! reports are no newer than its evidence, so the rule holds along the whole way of a write.
 //!
 //! Invariant: without evidence the answer is no. Evidence ages, so time can end "current", and never brings it back.
 
@@ -19,7 +20,7 @@ use super::{
 };
 use crate::{EdgeId, Millis};
 
-/// A peer is silent once so many rounds in a row have begun on time, with no hello that hears this edge.
+/// A peer is silent once so many rounds in a row have begun on time, with no word from it, or only the word that it does not hear this edge.
 const SILENT_ROUNDS: u32 = (SILENCE_MS / ROUND_MS) as u32;
 /// An edge that is not cut off has nearly always been answered so long after its start.
 const GREETING_MS: Millis = 1200;
@@ -53,6 +54,8 @@ struct Evidence {
     as_of: Option<Millis>,
     /// The same, once these edits have come. Oldest first.
     awaited: VecDeque<(Millis, DotSet)>,
+    /// As of its last hello.
+    hears_us: Option<bool>,
     quiet_rounds: u32,
     /// When it was last found silent, unless it has been heard since.
     silent_at: Option<Millis>,
@@ -61,13 +64,33 @@ struct Evidence {
 impl Edge {
     /// Whether it can tell that it shows every write that is five seconds old, but for those across a partition.
     pub fn is_current(&self, now: Millis) -> bool {
-        let is_cut_off = self.links.alive(now).next().is_none();
-        let has_totals = is_cut_off || !self.reports.ages.is_too_old(&self.state.tree.shape, now);
+        let has_totals = match self.links.alive(now).next() {
+            Some(_) => !self.reports.ages.is_too_old(&self.state.tree.shape, now),
+            // If nobody hears it but it hears others, it is its own messages that are held up.
+            None => !self.currency.is_unheard(&self.links, now),
+        };
         has_totals
+            && !self.state.ledgers.awaits_a_past()
+            && !self.reports.awaits_own_totals()
             && self.currency.overdue(&self.neighbours, &self.links, now).next().is_none()
             && !self.lag.is_behind(now)
             && !self.outage.is_on()
             && !self.state.edits.withholds_safe_edits()
+    }
+
+    /// Since when it may have lacked what a live peer has. Its reports are no newer than that.
+    pub(super) fn unproven_since(&self, now: Millis) -> Option<Millis> {
+        // Evidence is up to two rounds old without any fault. Waves and each further level use that time up.
+        let levels = Millis::from(self.state.tree.shape.root().level());
+        let used = levels.saturating_sub(1) + Millis::from(self.reports.is_in_waves());
+        let Self { currency, neighbours, links, .. } = self;
+        let as_of = |peer| currency.peers.get(&peer).and_then(|it| it.as_of.max(it.silent_at));
+        let is_alive = |&peer: &EdgeId| links.is_alive(peer, now);
+        let mates = neighbours.mates.iter().copied().filter(is_alive);
+        let mates = mates.map(|mate| as_of(mate).map_or(0, |at| at + used.min(2) * ROUND_MS));
+        mates
+            .chain(currency.overdue(neighbours, links, now).filter(is_alive).filter_map(as_of))
+            .min()
     }
 
     pub(super) fn lead_over(&self, peer: EdgeId, now: Millis) -> Lead {
@@ -109,10 +132,20 @@ impl Edge {
 impl Currency {
     /// A peer that does not hear this edge cannot be asked for anything, and stays across a partition.
     pub fn note_hello(&mut self, from: EdgeId, hello: &Hello) {
-        if hello.hears_you {
-            let evidence = self.peers.entry(from).or_default();
+        self.peers.entry(from).or_default().hears_us = Some(hello.hears_you);
+        self.note_message(from);
+    }
+
+    /// A peer is not silent just because its hellos wait behind other messages.
+    pub fn note_message(&mut self, from: EdgeId) {
+        if let Some(evidence) = self.peers.get_mut(&from).filter(|it| it.hears_us == Some(true)) {
             (evidence.quiet_rounds, evidence.silent_at) = (0, None);
         }
+    }
+
+    /// Whether a peer that it hears has said that it does not hear this edge.
+    fn is_unheard(&self, links: &Links, now: Millis) -> bool {
+        self.peers.iter().any(|(&peer, it)| it.hears_us == Some(false) && links.is_heard(peer, now))
     }
 
     /// Begins a round. In the last, this edge was at worst `delay_ms` late with something.
@@ -154,17 +187,6 @@ impl Currency {
             }
         }
         has_caught_up
-    }
-
-    /// Since when it may have lacked what some live peer has, if that is too long.
-    pub fn late_since(
-        &self,
-        neighbours: &Neighbours,
-        links: &Links,
-        now: Millis,
-    ) -> Option<Millis> {
-        let overdue = self.overdue(neighbours, links, now).filter(|&it| links.is_alive(it, now));
-        overdue.filter_map(|peer| self.peers.get(&peer)?.as_of).min()
     }
 
     /// The edges about which it needs recent evidence, and has none.

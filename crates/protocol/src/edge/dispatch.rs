@@ -140,8 +140,9 @@ impl Edge {
         if is_retired && !self.screen(from, &message) {
             return Ok(());
         }
-        if let Message::Hello(hello) = &message {
-            self.weigh_hello(from, hello, now);
+        match &message {
+            Message::Hello(hello) => self.weigh_hello(from, hello, now),
+            _ => self.currency.note_message(from),
         }
         self.catch_up.gathered.set_disks(self.state.roll_call.disks());
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
@@ -252,7 +253,12 @@ impl Edge {
             Message::Compare(theirs) => {
                 io.links.send_totals(from, Message::Totals(tree.differences(&theirs)))
             }
-            Message::Totals(totals) => tree.hear(&totals, io.disk),
+            Message::Totals(totals) => {
+                tree.hear(&totals, io.disk);
+                if self.reports.on_totals(from) {
+                    self.state.views.refresh();
+                }
+            }
             // A book that is not yet whole would take a total that it lacks for a sign of lost disks.
             Message::Levels { .. } if !ledgers.are_all_publishing() => {}
             Message::Levels { hops, levels } => tree.hear_levels(hops, &levels, io.disk),

@@ -340,9 +340,9 @@ impl Edge {
         &self.state.amendments.safe_version.app
     }
 
-    /// The edits that devices are sent. For checks only.
-    pub fn edits_for_devices(&self) -> &driftwood_lattice::DotSet {
-        self.state.edits.safe.catalog().seen()
+    /// What devices are sent. For checks only.
+    pub fn replica_for_devices(&self) -> &Replica {
+        self.state.edits.safe.replica()
     }
 
     /// Has [`Output::Changed`] include `relation` from now on.

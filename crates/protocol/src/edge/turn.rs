@@ -229,11 +229,11 @@ impl Edge {
     /// Reports its totals once a round or a wave, and notes how old those of others are.
     fn gossip(&mut self, turn: &mut Turn) {
         let Turn { now, is_new_round, .. } = *turn;
+        let unproven_since = self.unproven_since(now);
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let State { ledgers, tree, edits, .. } = &mut self.state;
         self.reports.poll(tree, now);
         self.lag.poll(edits.seen(), io.links, now);
-        let unproven_since = self.currency.late_since(&self.neighbours, io.links, now);
         let late_since = self.lag.late_since(now).into_iter().chain(unproven_since).min();
         self.reports.ages.poll(late_since, &self.neighbours);
         if is_new_round {

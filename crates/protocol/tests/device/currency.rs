@@ -105,6 +105,19 @@ fn an_edge_that_was_paused_gives_no_list_until_it_has_what_it_missed() {
 }
 
 #[test]
+#[should_panic(expected = "it gives no list")]
+fn known_issue_an_edge_gives_no_list_just_after_a_pause() {
+    let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
+    cluster.set_campaign(1, 10);
+    cluster.run(2_000);
+    cluster.paused.insert(1);
+    cluster.run(6_000);
+    cluster.paused.clear();
+    phone.sync(&mut cluster, 1);
+    assert_eq!(phone.ids("ads"), [1], "it gives no list");
+}
+
+#[test]
 fn an_edge_that_has_just_started_calls_no_list_current_that_lacks_what_it_missed() {
     let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
     cluster.paused.insert(1);

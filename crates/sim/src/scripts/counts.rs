@@ -10,7 +10,7 @@ const E: EdgeId = EdgeId(4);
 const F: EdgeId = EdgeId(5);
 
 /// A settled cluster that lists campaign 0, with a cap of 10.
-fn with_a_campaign(edges: u16, tuning: Tuning) -> Result<World> {
+pub(super) fn with_a_campaign(edges: u16, tuning: Tuning) -> Result<World> {
     let mut world = settled_with(edges, tuning)?;
     let rows: [(_, &[Value]); 2] = [
         ("contracts", &[0.into(), true.into()]),
@@ -52,7 +52,7 @@ impl World {
     }
 
     /// Installs a phone of the first ledger, which subscribes to one relation.
-    fn install_phone(&mut self, name: &str) -> Result<usize> {
+    pub(super) fn install_phone(&mut self, name: &str) -> Result<usize> {
         let number = self.phones.len();
         let identity = Identity::new(&format!("phone {number}"), "phone", LedgerId(0));
         self.add_phone(identity, A, Default::default())?;

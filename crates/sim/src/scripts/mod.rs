@@ -7,6 +7,7 @@ mod catching_up;
 mod changes;
 mod confirmed;
 mod counts;
+mod currency;
 mod days;
 mod dice;
 mod early_totals;

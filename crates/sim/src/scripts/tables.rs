@@ -184,7 +184,10 @@ fn a_cut_off_edge_keeps_many_edits_of_few_rows_in_bounded_room() -> Result<()> {
     world.network.chokes.extend([((A, B), 150), ((A, C), 150)]);
     world.network.mend(&routes);
     world.run_for(5000)?;
-    assert!(*world.core(A).edits_for_devices() == *before.seen(), "an unsafe edit is published");
+    assert!(
+        *world.core(A).replica_for_devices().catalog().seen() == *before.seen(),
+        "an unsafe edit is published"
+    );
     let routes = world.isolate(A);
     world.network.chokes.clear();
 
@@ -193,7 +196,10 @@ fn a_cut_off_edge_keeps_many_edits_of_few_rows_in_bounded_room() -> Result<()> {
     world.run_for(8000)?;
     assert!(*world.core(A).replica().catalog() == latest);
     assert_eq!(world.status(A).unsafe_edits, 3000);
-    assert!(*world.core(A).edits_for_devices() == *before.seen(), "an unsafe edit is published");
+    assert!(
+        *world.core(A).replica_for_devices().catalog().seen() == *before.seen(),
+        "an unsafe edit is published"
+    );
 
     world.network.mend(&routes);
     world.run_for(8000)?;
@@ -201,7 +207,7 @@ fn a_cut_off_edge_keeps_many_edits_of_few_rows_in_bounded_room() -> Result<()> {
     world.kill(A);
     world.isolate(A);
     world.run_for(3000)?;
-    assert!(world.core(A).edits_for_devices().covers(latest.seen()));
+    assert!(world.core(A).replica_for_devices().catalog().seen().covers(latest.seen()));
     for edge in [A, B, C] {
         assert!(*world.core(edge).replica().catalog() == latest);
     }

@@ -186,9 +186,11 @@ pub(in crate::edge) fn on_want_counted(
     }
 }
 
-/// A sealed ledger's marks pass over updates that it has not counted.
+/// Whether this edge's totals have the batch. A book without its past counts it in no total, or under
+/// an older one, and a sealed ledger's marks pass over updates that it has not counted.
 fn has_counted(batch: BatchId, State { ledgers, .. }: &State) -> bool {
     ledgers.speaks_for(batch.ledger)
+        && !ledgers.may_have_lost_past(batch.ledger)
         && !ledgers.is_sealed(batch.ledger)
         && ledgers.standing(batch, false).is_some_and(|it| it.applied.run().covers(batch.run()))
 }

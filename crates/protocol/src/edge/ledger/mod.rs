@@ -264,9 +264,7 @@ impl Ledgers {
         // A ledger that is only carried for counts a write at once, and a book that is not yet whole does not.
         let mut carried = [present].into_iter().chain(self.layout.ledgers()).filter(is_open);
         // A book that waits for its past counts from nothing, under the totals that other edges remember.
-        let is_short = |ledger| {
-            self.books.get(&ledger).is_some_and(|it| it.past == Past::Missing && !it.is_destroyed())
-        };
+        let is_short = |ledger| self.books.get(&ledger).is_some_and(Book::awaits_its_past);
         (homes.clone().find(|&ledger| self.speaks_for(ledger) && !is_short(ledger)))
             .or_else(|| carried.find(|&ledger| self.can_count(ledger) && !self.keeps(ledger)))
             .or(others.next())

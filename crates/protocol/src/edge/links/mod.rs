@@ -15,7 +15,7 @@ use bytes::Bytes;
 use confirmations::Confirmations;
 pub(super) use confirmations::Written;
 use driftwood_wire::{Features, edge::Feature};
-pub(super) use neighbours::{Neighbours, Sibling};
+pub(super) use neighbours::Neighbours;
 use parcels::Parcels;
 pub(super) use silences::{Silences, Silent};
 pub(super) use window::Places;

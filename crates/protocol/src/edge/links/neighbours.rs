@@ -56,7 +56,7 @@ pub(in crate::edge) struct Sibling {
     /// The one of them that is in use.
     pub contact: Option<EdgeId>,
     /// A live one that the contact does not hear, and whose counts it may therefore lack.
-    second_contact: Option<EdgeId>,
+    pub second_contact: Option<EdgeId>,
     /// The edges that keep a ledger with the preferred one, and whether to link to them since it hears none.
     mates_of_preferred: Vec<EdgeId>,
     is_preferred_alone: bool,
@@ -164,9 +164,12 @@ impl Neighbours {
             sibling.second_contact =
                 links.alive(now).filter(is_missed).find(|edge| sibling.edges.contains(edge));
             // In a large split many edges are alone, and further links would only slow it down.
+            // But a contact that misses most of the edges which this one hears is not on its side.
+            let is_elsewhere =
+                || 2 * links.alive(now).filter(is_missed).count() > links.alive(now).count();
             sibling.is_preferred_alone = contact == Some(preferred)
                 && sibling.mates_of_preferred.iter().all(is_missed)
-                && !silences.is_split_at(preferred);
+                && (!silences.is_split_at(preferred) || is_elsewhere());
         }
     }
 

@@ -25,7 +25,7 @@ pub(in crate::edge) struct Silences {
     /// From each peer's last hello.
     reports: BTreeMap<EdgeId, Silent>,
     known: Silent,
-    /// The silences that each peer's last hello does not list, as hops by seat. They only decide who is left out.
+    /// The silences that each peer's last hello does not list, as hops by seat.
     unlisted_reports: BTreeMap<EdgeId, Bytes>,
     unlisted: Silent,
     unlisted_report: Bytes,
@@ -97,7 +97,9 @@ impl Silences {
     }
 
     pub fn is_missed_by(&self, peer: EdgeId, edge: EdgeId) -> bool {
-        self.reports.get(&peer).is_some_and(|silent| silent.contains_key(&edge))
+        let unlisted = self.unlisted_reports.get(&peer).and_then(|it| it.get(usize::from(edge.0)));
+        unlisted.is_some_and(|&hops| hops > 0)
+            || self.reports.get(&peer).is_some_and(|silent| silent.contains_key(&edge))
     }
 
     /// Whether `peer` misses more edges than it can list.

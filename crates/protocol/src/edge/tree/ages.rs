@@ -6,7 +6,9 @@
 //! make totals seem older, and never newer.
 //!
 //! A subtree of which no edge answers is given up once the search for another contact has had its
-//! turn. It is then across a partition, as far as anyone can tell, and counts as up to date.
+//! turn. It is then across a partition, as far as anyone can tell, and is excused.
+//!
+//! Invariant: an excuse is no evidence. It ends when the subtree answers, and no mate is told it as that subtree's age.
 //!
 //! Invariant: an age decides only whether a list is called current, and never whether it is sent.
 
@@ -16,32 +18,43 @@ use super::{Node, Shape};
 use crate::{
     EdgeId, Millis,
     edge::{
-        links::{Neighbours, Sibling},
+        links::Neighbours,
         tuning::{AGE_MAX_MS, ROUND_MS},
     },
 };
 
 #[derive(Default)]
 pub(in crate::edge) struct Ages {
-    /// For each sibling node: this edge has been sent its totals as they were at this time.
-    reported: BTreeMap<Node, Millis>,
-    /// The same as of the last round, which merged those reports and this edge's own counts. `None` if none has come.
-    as_of: BTreeMap<Node, Option<Millis>>,
-    /// The subtrees that are given up, with their edges.
-    given_up: BTreeMap<Node, Vec<EdgeId>>,
+    siblings: BTreeMap<Node, Subtree>,
     round_at: Millis,
-    /// Since when this edge has known that it is running late itself.
+    /// Since when this edge may have lacked what its own peers have.
     late_since: Option<Millis>,
+}
+
+#[derive(Default)]
+struct Subtree {
+    contact: Option<EdgeId>,
+    is_given_up: bool,
+    /// This edge has been sent the totals as they were then.
+    reported: Option<Millis>,
+    /// The same from an edge that the contact does not hear, and so does not speak for.
+    second: Option<(EdgeId, Option<Millis>)>,
+    /// As of the last round, which merged those reports and this edge's own counts.
+    as_of: Option<Millis>,
 }
 
 impl Ages {
     /// A report has come that leaves no gap. It is as of 0 if its sender cannot tell.
     pub fn on_report(&mut self, from: EdgeId, node: Node, as_of: Millis, now: Millis) {
-        // A mate that stands in may have given the subtree up too.
-        if as_of > 0 && self.given_up.get(&node).is_none_or(|edges| edges.contains(&from)) {
-            let at = self.reported.entry(node).or_default();
-            *at = as_of.min(now).max(*at);
-        }
+        let Some(subtree) = self.siblings.get_mut(&node).filter(|_| as_of > 0) else { return };
+        // A mate speaks for the subtree only while this edge searches for a contact.
+        let is_speaker = subtree.contact.map_or(!subtree.is_given_up, |it| it == from);
+        let at = match &mut subtree.second {
+            Some((second, at)) if *second == from => at,
+            _ if is_speaker => &mut subtree.reported,
+            _ => return,
+        };
+        *at = Some(as_of.min(now)).max(*at);
     }
 
     pub fn on_round(&mut self, neighbours: &Neighbours, now: Millis) {
@@ -51,31 +64,40 @@ impl Ages {
 
     /// The reports that have come are merged, but perhaps not this edge's own latest counts.
     pub fn on_merged(&mut self, neighbours: &Neighbours, now: Millis) {
-        for sibling @ Sibling { node, edges, .. } in &neighbours.siblings {
-            if neighbours.has_given_up(sibling) {
-                self.given_up.entry(*node).or_insert_with(|| edges.clone());
-                self.as_of.insert(*node, Some(now));
-            } else {
-                self.as_of.insert(*node, self.reported.get(node).copied());
-            }
+        for sibling in &neighbours.siblings {
+            let subtree = self.siblings.entry(sibling.node).or_default();
+            subtree.is_given_up = neighbours.has_given_up(sibling);
+            subtree.as_of = match subtree.second {
+                _ if subtree.is_given_up => Some(now),
+                Some((_, second)) => second.min(subtree.reported),
+                None => subtree.reported,
+            };
         }
     }
 
-    /// Must come in each turn. A subtree that answers again is of unknown age until its report is merged.
+    /// Must come in each turn.
     pub fn poll(&mut self, late_since: Option<Millis>, neighbours: &Neighbours) {
         self.late_since = late_since;
-        for sibling in neighbours.siblings.iter().filter(|it| it.contact.is_some()) {
-            if self.given_up.remove(&sibling.node).is_some() {
-                self.as_of.insert(sibling.node, None);
+        for sibling in &neighbours.siblings {
+            let subtree = self.siblings.entry(sibling.node).or_default();
+            subtree.contact = sibling.contact;
+            if subtree.is_given_up && sibling.contact.is_some() {
+                (subtree.is_given_up, subtree.as_of) = (false, None);
             }
+            let second = sibling.second_contact.filter(|&it| Some(it) != sibling.contact);
+            let since = subtree.second.map_or(subtree.reported, |(_, at)| at);
+            subtree.second = second.map(|edge| (edge, since));
         }
     }
 
     /// The age of the totals at a node that this edge holds.
     pub fn age_ms(&self, node: Node, shape: &Shape, now: Millis) -> Millis {
+        if self.siblings.get(&node).is_some_and(|it| it.is_given_up) {
+            return Millis::MAX;
+        }
         let is_under =
             |below| std::iter::successors(Some(below), |&it| shape.parent(it)).any(|it| it == node);
-        let heard = self.as_of.iter().filter(|&(&it, _)| is_under(it)).map(|(_, &at)| at);
+        let heard = self.siblings.iter().filter(|&(&it, _)| is_under(it)).map(|(_, it)| it.as_of);
         let oldest = heard.chain(self.late_since.map(Some)).fold(Some(self.round_at), Option::min);
         oldest.map_or(Millis::MAX, |at| now.saturating_sub(at))
     }
@@ -84,6 +106,6 @@ impl Ages {
     pub fn is_too_old(&self, shape: &Shape, now: Millis) -> bool {
         // In a taller tree than that of 1,000 edges, totals are older without any fault.
         let most_ms = AGE_MAX_MS.max((Millis::from(shape.root().level()) + 3) * ROUND_MS);
-        self.as_of.values().any(|at| at.is_none_or(|at| at + most_ms < now))
+        self.siblings.values().any(|it| it.as_of.is_none_or(|at| at + most_ms < now))
     }
 }

@@ -92,6 +92,8 @@ pub(in crate::edge) struct Reports {
     comparisons: u32,
     /// The peers that it has lately asked. One that has less than this edge must not take every turn.
     compared_at: BTreeMap<EdgeId, Millis>,
+    /// Since it started or was last cut off, it has heard both mates, or a watcher's totals of its own ledger.
+    knows_own_totals: bool,
     pub ages: Ages,
 }
 
@@ -189,7 +191,9 @@ impl Reports {
     /// Once a round: asks a new watcher for its totals of this edge's ledger, if a mate is silent. That one
     /// may have published more than this edge has counted, which would hide what it counts next.
     pub fn ask_watchers(&mut self, neighbours: &Neighbours, tree: &mut Tree, io: &mut Io) {
+        self.knows_own_totals &= io.links.alive(io.now).next().is_some();
         if neighbours.mates.iter().all(|&mate| io.links.is_alive(mate, io.now)) {
+            self.knows_own_totals = true;
             return self.watchers.values_mut().for_each(|watcher| watcher.questions_left = 0);
         }
         let unasked = self.watchers.iter_mut().filter(|it| it.1.questions_left > 0);
@@ -197,6 +201,23 @@ impl Reports {
             watcher.questions_left -= 1;
             io.send(edge, Message::Compare(vec![(node, tree.buckets(node))]));
         }
+    }
+
+    /// Whether a watcher may have more of this edge's ledger than it does, from the time that it was away.
+    pub fn awaits_own_totals(&self) -> bool {
+        !self.knows_own_totals && self.watchers.values().any(|it| it.questions_left > 0)
+    }
+
+    /// `from` has answered a comparison. Says whether that was awaited.
+    pub fn on_totals(&mut self, from: EdgeId) -> bool {
+        let was_awaited = self.awaits_own_totals();
+        self.knows_own_totals |=
+            self.watchers.iter().any(|(&(edge, _), it)| edge == from && it.questions_left > 0);
+        was_awaited && self.knows_own_totals
+    }
+
+    pub fn is_in_waves(&self) -> bool {
+        self.waves.is_busy()
     }
 
     fn on_watch(&mut self, from: EdgeId, watch: &Watch, tree: &mut Tree, io: &mut Io) {

@@ -108,6 +108,11 @@ impl Book {
         matches!(self.past, Past::Missing | Past::Known | Past::Sealed)
     }
 
+    /// Whether its past is missing, and a mate may have it. What it counts meanwhile hides under the old totals.
+    pub(in crate::edge::ledger) fn awaits_its_past(&self) -> bool {
+        self.past == Past::Missing && !self.awaited.is_empty()
+    }
+
     /// Whether its past is missing, and no mate has it either.
     pub(in crate::edge::ledger) fn is_destroyed(&self) -> bool {
         self.past == Past::Missing && self.awaited.is_empty()

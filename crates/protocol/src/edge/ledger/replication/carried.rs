@@ -98,6 +98,11 @@ impl Ledgers {
         self.books.values().all(Book::is_publishing)
     }
 
+    /// Whether some book's counts are hidden until a mate brings its past.
+    pub fn awaits_a_past(&self) -> bool {
+        self.books.values().any(Book::awaits_its_past)
+    }
+
     /// What the updates that this edge holds of `writers` come to in each cell. `None` if they are too many to read.
     pub fn held_sums(
         &self,

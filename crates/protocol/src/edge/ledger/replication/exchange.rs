@@ -147,8 +147,9 @@ impl Ledgers {
                 if let Offered::Admitted(_, runs) = offer {
                     self.admit(from, batch.id, runs, tree, io);
                 }
+                let shows_it = |book: &Book| book.is_publishing() && !book.awaits_its_past();
                 let is_answered = matches!(offer, Offered::Inquiry(_))
-                    && self.books.get(&batch.id.ledger).is_some_and(Book::is_publishing);
+                    && self.books.get(&batch.id.ledger).is_some_and(shows_it);
                 let totals = is_answered.then(|| {
                     let under_seal = self.runs_under_seal(batch.id, &updates, &mut tree.cells);
                     in_doubt = self.runs_in_doubt(batch.id, &under_seal);

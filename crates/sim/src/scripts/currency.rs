@@ -1,0 +1,273 @@
+//! An edge that lacks what its side has is not current, and silent edges take "current" from nobody.
+
+use super::{counts::with_a_campaign, slow::operator, *};
+
+const D: EdgeId = EdgeId(3);
+const E: EdgeId = EdgeId(4);
+const F: EdgeId = EdgeId(5);
+const FOR_GOOD_MS: u64 = 600_000;
+
+impl World {
+    fn is_current(&self, edge: EdgeId) -> bool {
+        self.core(edge).is_current(self.now)
+    }
+
+    fn first_count(&self, edge: EdgeId) -> u64 {
+        self.core(edge).replica().level(relation("impressions"), &0.into()).up
+    }
+
+    fn add(&mut self, edge: EdgeId, amount: i64) {
+        let write = self.tally_write((relation("impressions"), 0, TallyOp::Add(amount)));
+        self.write_at(edge, write, false);
+    }
+
+    /// For so long, `edge` has `due` impressions whenever it is current. Another key keeps changing at `busy`.
+    #[track_caller]
+    fn watch_count(&mut self, edge: EdgeId, due: u64, busy: EdgeId, for_ms: u64) -> Result<()> {
+        for step in 0..for_ms / 50 {
+            let shown = self.first_count(edge);
+            assert!(shown >= due || !self.is_current(edge), "current with {shown} of {due}");
+            if step % 10 == 0 {
+                let write = self.tally_write((relation("impressions"), 1, TallyOp::Add(1)));
+                self.write_at(busy, write, false);
+            }
+            self.run_for(50)?;
+        }
+        Ok(())
+    }
+
+    fn end_for_good(&mut self, edges: &[EdgeId]) -> Result<()> {
+        edges.iter().try_for_each(|&edge| self.inject(Fault::Kill, edge, 0, FOR_GOOD_MS))
+    }
+}
+
+#[test]
+fn slow_disks_starved_edges_and_late_links_leave_no_old_answer_current() {
+    let mix = |seed| Mix::draw(seed).with_slow_edges(seed);
+    let histories = (0..100).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    for fault in crate::slowness::Slowness::VARIANTS {
+        assert!(summary.faults.contains_key(<&str>::from(fault)), "{fault:?} never struck");
+    }
+    for path in ["current_links_judged", "current_sums_judged", "current_after_a_lost_disk"] {
+        assert!(summary.paths.get(path) >= Some(&10_000), "{path}: {:?}", summary.paths);
+    }
+}
+
+#[test]
+fn two_dead_edges_take_current_from_no_other() -> Result<()> {
+    for (edges, dead) in [(4, [A, B]), (6, [A, B]), (6, [A, D]), (9, [B, C]), (30, [A, B])] {
+        let mut world = settled(edges)?;
+        world.end_for_good(&dead)?;
+        let live = Vec::from_iter(world.layout.edges().filter(|it| !dead.contains(it)));
+        for (step, &writer) in (0..200).zip(live.iter().cycle()) {
+            world.add(writer, 1);
+            world.run_for(150)?;
+            let stale = live.iter().find(|&&it| step >= 70 && !world.is_current(it));
+            assert_eq!(stale, None, "of {edges} edges, without {dead:?}, at step {step}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mate_that_is_still_cut_off_does_not_vouch_for_the_far_side_of_a_healed_split() -> Result<()> {
+    for phase_ms in (0..800).step_by(100) {
+        let mut world = settled(6)?;
+        // Its mates' rounds then begin at other times than D's.
+        [E, F]
+            .into_iter()
+            .try_for_each(|edge| world.inject(Fault::Kill, edge, 0, 300 + phase_ms))?;
+        world.cut_off(&[A, B, C]);
+        world.add(A, 100);
+        world.save(A, (1..2000).map(super::tokens::add).collect())?;
+        world.run_for(15_000 + phase_ms)?;
+        // Hellos get through, and totals do not.
+        world.network.chokes.insert((A, D), 1000);
+        world.network.mend(&[(A, D), (D, A)]);
+        while !world.status(D).links.contains(&(A, true)) {
+            world.run_for(10)?;
+        }
+        assert_eq!(world.first_count(D), 0, "the script has gone astray");
+        world.watch_count(D, 100, E, 6000)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_edge_that_hears_others_but_is_heard_by_none_is_not_current() -> Result<()> {
+    let mut world = settled(3)?;
+    world.network.cut(&[(C, A), (C, B)]);
+    world.run_for(10_000)?;
+    world.save(A, vec![super::tokens::note(1)])?;
+    world.run_for(5000)?;
+    assert_eq!(world.core(C).replica().read(relation("notes")).len(), 0);
+    assert_eq!([A, B, C].map(|it| world.is_current(it)), [true, true, false]);
+    Ok(())
+}
+
+#[test]
+fn a_peer_whose_hellos_wait_behind_other_messages_is_not_silent() -> Result<()> {
+    let mut world = settled(2)?;
+    world.hold((A, B));
+    // Each write sends its news at once, and only that arrives.
+    for id in 0..30 {
+        world.run_for(400)?;
+        world.hold((A, B));
+        world.save(A, vec![super::tokens::note(id)])?;
+        let is_news = |message: &&Bytes| {
+            let envelope =
+                <driftwood_wire::edge::Envelope as prost::Message>::decode(&message[1..]);
+            format!("{envelope:?}").contains("News(")
+        };
+        let held = world.stop_holding((A, B));
+        held.iter().filter(is_news).for_each(|message| world.transmit((A, B), message));
+        world.hold((A, B));
+        assert!(id < 13 || !world.is_current(B), "after write {id}");
+    }
+    assert_eq!(world.core(B).replica().read(relation("notes")).len(), 0);
+    Ok(())
+}
+
+#[test]
+fn totals_go_around_a_contact_that_hears_only_this_edge() -> Result<()> {
+    let (mut world, reader) = (settled(63)?, EdgeId(60));
+    // It prefers the edge at its own place in each subtree.
+    let first_subtree = Vec::from_iter((0..21).map(EdgeId));
+    let contact = first_subtree[60 % 21];
+    let routes = world.isolate(contact);
+    let kept = routes.into_iter().filter(|it| it.0 == reader || it.1 == reader);
+    world.network.mend(&Vec::from_iter(kept));
+    world.watch_count(reader, 0, EdgeId(50), 12_000)?;
+    world.add(A, 100);
+    world.watch_count(reader, 0, EdgeId(50), 5000)?;
+    world.watch_count(reader, 100, EdgeId(50), 5000)?;
+    assert!(world.is_current(reader));
+    Ok(())
+}
+
+/// B and C are down, and A has lost its disk. The ledger has 4 impressions, which every edge showed.
+fn with_a_keeper_that_waits_for_its_past(edges: u16) -> Result<World> {
+    let mut world = with_a_campaign(edges, Tuning::default())?;
+    world.add(A, 4);
+    world.run_for(3000)?;
+    world.end_for_good(&[B, C])?;
+    world.wipe(A);
+    world.run_for(5000)?;
+    assert!(world.core(A).is_catching_up(), "the script has gone astray");
+    Ok(world)
+}
+
+#[test]
+fn a_keeper_without_its_past_does_not_vouch_for_a_token() -> Result<()> {
+    let mut world = with_a_keeper_that_waits_for_its_past(4)?;
+    let (write, _) = world.tally_write((relation("impressions"), 1, TallyOp::Add(3)));
+    let request = Request::Write(operator(), vec![write], Durability::Saved);
+    let Response::Written(_, token) = world.request(A, request)? else { bail!("no token") };
+    assert_eq!(world.refusal(D, &token)?, Some(Refusal::BehindToken));
+    world.undo_everything();
+    world.run_for(10_000)?;
+    assert_eq!(world.refusal(D, &token)?, None);
+    Ok(())
+}
+
+#[test]
+fn a_keeper_without_its_past_is_not_current_and_the_others_are() -> Result<()> {
+    for edges in [4, 6] {
+        let mut world = with_a_keeper_that_waits_for_its_past(edges)?;
+        world.request(A, Request::StopWaiting)?;
+        world.add(A, 3);
+        world.run_for(10_000)?;
+        assert!(!world.is_current(A) && world.is_current(D));
+        world.undo_everything();
+        world.run_for(10_000)?;
+        assert_eq!((world.first_count(A), world.is_current(A)), (7, true));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sync_is_not_current_if_its_batch_went_to_a_keeper_without_its_past() -> Result<()> {
+    let mut world = with_a_keeper_that_waits_for_its_past(6)?;
+    world.request(A, Request::StopWaiting)?;
+    world.run_for(10_000)?;
+    let phone = world.install_phone("ads")?;
+    // With the 4 before them, these reach the cap.
+    world.hand_over_impressions(phone, D, 6)?;
+    let status = world.phones[phone].device.status();
+    assert!(status.safe == 1 && world.first_count(D) < 10, "the script has gone astray");
+    assert_eq!(status.last_sync_ms, None);
+    Ok(())
+}
+
+#[test]
+fn a_phones_safe_write_to_a_set_reaches_a_side_that_has_no_keeper() -> Result<()> {
+    for edges in [6, 30] {
+        let mut world = settled(edges)?;
+        let routes = world.cut_off(&[A, B, C]);
+        world.run_for(15_000)?;
+        world.write_on_phone(0, (relation("liked"), 0, TallyOp::Insert))?;
+        world.sync(0, D)?;
+        world.run_for(1600)?;
+        assert_eq!(world.told(), [Told::Safe]);
+        world.run_for(5000)?;
+        for edge in (D.0..edges).map(EdgeId) {
+            assert_eq!(world.read_level(edge, "liked")?, 1, "at edge {edge}");
+        }
+        assert_eq!(world.sent_level(F, "liked")?, 1);
+        world.network.mend(&routes);
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_keeper_that_returns_into_a_split_is_not_current_under_its_own_ledgers_total() -> Result<()> {
+    let mut short_returns = 0;
+    for phase_ms in (0..800).step_by(100) {
+        let mut world = settled(6)?;
+        let routes = world.isolate(A);
+        world.run_for(4000)?;
+        world.add(B, 100);
+        world.run_for(4000)?;
+        world.cut_off(&[B, C]);
+        world.run_for(8000 + phase_ms)?;
+        world.network.mend(&routes);
+        while !world.status(A).links.iter().any(|&(_, is_up)| is_up) {
+            world.run_for(1)?;
+        }
+        short_returns += usize::from(world.first_count(A) < 100);
+        world.watch_count(A, 100, E, 6000)?;
+        assert!(world.is_current(A));
+    }
+    assert!(short_returns > 0, "the script has gone astray");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "current with 0 of 100")]
+fn known_issue_an_edge_with_no_link_across_a_healed_split_is_current_without_the_other_side() {
+    let (mut world, reader) = (settled(30).unwrap(), EdgeId(26));
+    let routes = world.cut_off(&[EdgeId(9), EdgeId(10), EdgeId(11)]);
+    world.add(EdgeId(9), 100);
+    world.run_for(15_000).unwrap();
+    world.network.mend(&routes);
+    while world.first_count(D) < 100 {
+        world.run_for(10).unwrap();
+    }
+    world.watch_count(reader, 100, E, 6000).unwrap();
+}
+
+#[test]
+fn a_keeper_that_hears_its_mate_late_passes_that_on() -> Result<()> {
+    let mut world = settled(6)?;
+    // D has the first ledger's totals from A, which has B's batches ever later.
+    [(B, A), (C, A)].into_iter().for_each(|route| world.network.delay(route));
+    for step in 0..200_u64 {
+        world.add(B, 1);
+        // Each add is safe within a tenth of a second.
+        world.watch_count(D, step.saturating_sub(50), E, 100)?;
+    }
+    Ok(())
+}
