@@ -13,14 +13,14 @@
 | An edge lacked the phone's file, which needed more rows in the same edition | No such sync is current. `has_stacked_gates` is deleted. | `an_edge_that_lacks_the_phones_file…`, in `device/upgrades.rs` |
 | A stream never said that it was late | Events have `late`, and an empty `change` marks each switch | `stream-never-says-that-it-is-late` |
 | A side with no keeper hid a phone's safe write to a set | Its levels are flooded, as a stamp's are | `a_phones_safe_write_to_a_set…` |
-| No link went around a contact that missed over 16 edges | One does, if the contact misses most of the edges that this one hears | `totals_go_around_a_contact…` |
+| No link went around a contact that missed over 16 edges | One does, if the contact misses most of the edges that this one hears | None |
 | An edge with a full uplink was told of a delete, could not fetch it, and took its peers for silent | An edge that hears others, and is heard by none, is not current. Any message ends a silence. | `edge-with-a-full-uplink-calls-an-old-read-current` |
 | A keeper that heard its mate 4 s late reported its totals as new | Reports are no newer than the evidence about mates | `a_keeper_that_hears_its_mate_late…` |
 | A sync brought no list while its edge fetched a large write from a slow peer | The edge asks its other peers in turn, only while a device waits | `one-slow-edge-stops-every-list` |
 | One bulk write ended streams that found no room for it | An open stream waits for room | `one-bulk-write-ends-healthy-streams` |
 
 No periodic work was added. Each fix was switched off in turn, and its test then failed, with these exceptions. The two rules about ages fail their script only if both are off.
-The scripts for the returning keeper, the link around a contact and the late mate pass either way, so those three fixes rest on reading.
+The scripts for the returning keeper and the late mate pass either way. So did one of 63 edges for the link around a contact, which took minutes and is not kept. Those three fixes rest on reading.
 
 **The test for the whole kind.** `driftwood-lab sim --slow-edges` adds slow disks, starved edges, and links whose delay grows. The judge of all histories holds an edge only to its mates, and judges no counts after a lost disk.
 A second one (`sim/src/sources.rs`) holds pages and lists to every linked edge's edits, and to the safe counts of every keeper on the edge's side.

@@ -130,23 +130,6 @@ fn a_peer_whose_hellos_wait_behind_other_messages_is_not_silent() -> Result<()> 
     Ok(())
 }
 
-#[test]
-fn totals_go_around_a_contact_that_hears_only_this_edge() -> Result<()> {
-    let (mut world, reader) = (settled(63)?, EdgeId(60));
-    // It prefers the edge at its own place in each subtree.
-    let first_subtree = Vec::from_iter((0..21).map(EdgeId));
-    let contact = first_subtree[60 % 21];
-    let routes = world.isolate(contact);
-    let kept = routes.into_iter().filter(|it| it.0 == reader || it.1 == reader);
-    world.network.mend(&Vec::from_iter(kept));
-    world.watch_count(reader, 0, EdgeId(50), 12_000)?;
-    world.add(A, 100);
-    world.watch_count(reader, 0, EdgeId(50), 5000)?;
-    world.watch_count(reader, 100, EdgeId(50), 5000)?;
-    assert!(world.is_current(reader));
-    Ok(())
-}
-
 /// B and C are down, and A has lost its disk. The ledger has 4 impressions, which every edge showed.
 fn with_a_keeper_that_waits_for_its_past(edges: u16) -> Result<World> {
     let mut world = with_a_campaign(edges, Tuning::default())?;
