@@ -4,7 +4,10 @@
 //! Only a mate that may have seemed silent is excused. The edge's own faults excuse nothing.
 //! Counts are due of each ledger that has no such keeper, and of all the others too if no edge may have seemed silent.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, VecDeque},
+};
 
 use anyhow::{Result, ensure};
 use driftwood_lattice::{Lattice, Level};
@@ -89,17 +92,20 @@ impl World {
         }
         let (layout, mut judged) = (&edge.charter().layout, 0);
         let mates = layout.ledgers_of(id).flat_map(|it| layout.keepers(it)).copied();
+        // Judged once for each edge, since a side has thousands of pairs.
+        let has_run = Vec::from_iter(self.edges.iter().map(|_| OnceCell::new()));
         let is_sound = |from: EdgeId, other: EdgeId| {
             let node = &self.edges[usize::from(other.0)];
             let routes =
                 [(from, other), (other, from)].map(|it| self.network.troubled_until.get(&it));
-            other == id
-                || self.edge(other).is_some_and(|it| it.charter().layout == *layout)
+            let has_run = has_run[usize::from(other.0)].get_or_init(|| {
+                self.edge(other).is_some_and(|it| it.charter().layout == *layout)
                     && node.stopped == 0
                     && !node.disk.is_full
                     && node.turn_ms + node.commit_ms <= TURN_MAX_MS
                     && node.troubled_until.max(node.thawed_at) <= since
-                    && routes.iter().flatten().all(|&&until| until <= self.now)
+            });
+            other == id || *has_run && routes.iter().flatten().all(|&&until| until <= self.now)
         };
         // Otherwise a mate may have counts that reach this edge by another way, or not at all.
         let is_intact = self.record.disks_lost == 0;

@@ -25,12 +25,14 @@ impl World {
         let (side, rest): (Vec<_>, Vec<_>) =
             self.seats().partition(|&it| it == id || is_linked(id, it));
         let has_crossed = |route| self.network.heard_at.get(&route).is_some_and(|&at| since < at);
-        let is_a_side = side.iter().all(|&a| {
-            side.iter().all(|&b| a == b || is_linked(a, b))
-                && rest.iter().all(|&b| !has_crossed((a, b)) && !has_crossed((b, a)))
-        });
+        let is_a_side = || {
+            side.iter().all(|&a| {
+                side.iter().all(|&b| a == b || is_linked(a, b))
+                    && rest.iter().all(|&b| !has_crossed((a, b)) && !has_crossed((b, a)))
+            })
+        };
         // A keeper that is new, or has lost its disk, holds batches before it counts them.
-        if !is_a_side || self.record.disks_lost > 0 || self.layout.version() > 0 {
+        if self.record.disks_lost > 0 || self.layout.version() > 0 {
             return Ok(false);
         }
         let mut due = BTreeMap::<Place, Level>::new();
@@ -49,10 +51,14 @@ impl World {
                 *sum = Level { up: sum.up + total.up, down: sum.down + total.down };
             }
         }
-        if due
-            .iter()
-            .any(|(&place, sum)| !self.edges[usize::from(id.0)].reading.level(place).covers(sum))
-        {
+        let last = &self.edges[usize::from(id.0)].reading;
+        let may_lack = due.iter().any(|(&place, sum)| !last.level(place).covers(sum));
+        let is_split = !rest.is_empty() && !due.is_empty();
+        // A look at every pair is dear, and matters only if there is something to report.
+        if !(may_lack || is_split) || !is_a_side() {
+            return Ok(false);
+        }
+        if may_lack {
             let reading = self.read_edge(id)?;
             for (&place @ (tally, key), sum) in due.iter().filter(|it| !reading.is_closed(*it.0)) {
                 let (name, shown) = (&WIDEST[tally].name, reading.level(place));
@@ -62,6 +68,6 @@ impl World {
                 );
             }
         }
-        Ok(!rest.is_empty() && !due.is_empty())
+        Ok(is_split)
     }
 }
