@@ -30,6 +30,15 @@ All on 32 cores that ran nothing else, one run each, with counters compiled in. 
 
 `split-storm.toml` on five cores passed (seed 6103, the second build), and agreed after 2.2 s. One run of 200 edges on a busy machine never left its history.
 
+With shares deleted and no counters, at `1ca1b27b`, four loads ran side by side on eight cores each. All passed, with no wrong answer or backward read.
+
+| Load | Seeds | CPU-s | Agreed after, s |
+|---|---|---|---|
+| `split-light.toml --scale 0.2 --edge-cores 5` | 6110; 6111; 6112 | 518; 503; 507 | 15.2; 13.1; 15.1 |
+| `split-storm.toml --edge-cores 5` | 6113; 6114 | 288; 296 | 0.7; 0.8 |
+
+That build was not run with 500 or 1,000 edges. The saved edit that seemed to stay on one disk of a starved edge is still not traced.
+
 The 43 came over 10 s after the ten-way split had healed. Those that we read in both runs were counters that lacked counts, and the tool allows 15 s. At 1,000 edges syncs still pause for 5 to 15 s at the start of a split and at each healing, while the cores are full.
 At 500 edges a roll call that began in the ten-way split ran at its healing.
 
