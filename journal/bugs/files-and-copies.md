@@ -7,7 +7,7 @@
 | A phone that may only write a set loses its insert | Refused in a new file | `phone-that-may-not-read-a-set-loses-its-insert` |
 | A wrong file on an empty disk strands adds | Fixed | `wrong-file-on-an-empty-disk-strands-saved-adds`, `wrong-file-without-a-witness-strands-saved-adds`, `protocol/tests/device/starts.rs` |
 | A draft replaces the kept policy | Fixed | `lone-edge-takes-a-draft-over-its-kept-policy` |
-| A wiped edge counts forbidden writes | Fixed for batches. Forced over HTTP, as an independent check agreed | `wiped-edge-counts-a-revoked-phones-adds` |
+| A wiped edge counts forbidden writes | Open for batches. Forced over HTTP, as an independent check agreed | `wiped-edge-counts-a-revoked-phones-adds` |
 | An undo is lost, or a repetition taken for one | Fixed | `undo-with-a-read-only-profile-is-lost`, `undone-file-returns-with-a-retired-edge`, `repeated-apply-after-a-restore-undoes-a-revocation` |
 | A snapshot with its witness loses safe edits | Fixed | `machine-restored-with-its-witness-loses-a-safe-write`, `starts.rs` |
 | A new disk beside old machines strands adds | An operator can hand them over | `new-disk-beside-old-machines-strands-saved-adds` |
@@ -32,7 +32,9 @@ An empty disk made its starting file the cluster's first version, for good. Now 
 | Swap the file while the edge runs | Cells and tables can only widen. A restart does the same with no new path. |
 | Call a file assumed whenever the edge is catching up | After a power cut a sound disk would then take a draft. So it is a record on the disk. |
 
-The same record says that the edge has never had the cluster's rules, so it leaves batches with their phones. To hold them and judge them later would need each batch's token on disk, and a way to take back "saved".
+The same record says that the edge has never had the cluster's rules. We had such an edge refuse batches, since phones keep their writes, and the case passed. But that breaks the promise that an edge which is catching up takes batches:
+three stories, three tests of devices and some twenty of the simulator failed. A new cluster's first syncs were refused too, and so were those at three wiped keepers that reach no other edge. We took it out.
+What is left to try is to hold such batches and judge them later, which needs each batch's token on disk.
 
 ## Undoing a file
 

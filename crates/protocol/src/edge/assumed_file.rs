@@ -1,8 +1,7 @@
 //! The SQL file with which an edge starts on an empty disk.
 //!
 //! That file may be a wrong one, so it is only *assumed* until the cluster bears it out. Until then
-//! each start may put another in its place, and the edge takes no batches from devices, which
-//! keep them anyway. It does take adds from servers, which have nowhere else to put them.
+//! each start may put another in its place. The edge takes adds and batches all the same.
 //!
 //! Invariant: a file gives way only to one of the same application that declares all that the disk has data of.
 

@@ -270,10 +270,6 @@ impl Edge {
             &Request::Seal { ledger, anyway } => Some(self.seal(ledger, anyway, now, disk)),
             Request::Drain(request) => Some(Ok(Response::Drained(self.drain(request, now, disk)))),
             Request::StopWaiting => Some(self.stop_waiting(disk)),
-            // It could not judge them, and the device keeps them.
-            Request::Sync(_, sync) if self.has_assumed_file() && !sync.uploads.is_empty() => {
-                Some(Err(Refusal::CatchingUp))
-            }
             _ => self.is_retired().then_some(Err(Refusal::Departed)),
         };
         if let Some(response) = response {

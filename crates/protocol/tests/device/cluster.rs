@@ -75,17 +75,11 @@ impl Cluster {
         cluster
     }
 
-    /// Starts the edge again on an empty disk. It keeps the rules beside its witness, if the cluster has only its first file.
     pub fn wipe(&mut self, seat: u16) {
-        let rules = self.edge(seat).charter().rules();
         self.wipe_with(seat, APP.clone());
-        let (edge, disk) = &mut self.edges[usize::from(seat)];
-        if rules.versions == edge.charter().versions {
-            edge.recall_rules(&rules, self.now_ms, disk);
-        }
     }
 
-    /// Starts the edge again on an empty disk, with this file and no witness.
+    /// Starts the edge again on an empty disk, with this file.
     pub fn wipe_with(&mut self, seat: u16, app: Arc<App>) {
         self.edges[usize::from(seat)] = self.empty_edge(self.size(), seat, app);
     }

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use driftwood_flow::{App, Edit, Row, TallyOp};
-use driftwood_protocol::{
-    Caller, Durability, ReadToken, Refusal, Request, Response, Stamp, Write, device::Stage,
-};
+use driftwood_protocol::{Caller, Durability, ReadToken, Request, Response, Stamp, Write};
 
 use crate::{
     cluster::{APP, Cluster, id},
@@ -86,28 +84,6 @@ fn a_file_that_the_cluster_has_borne_out_gives_way_to_no_other() {
     let mut cluster = Cluster::new(3);
     cluster.restart_with(2, wrong_file(), cluster.disk(2).clone());
     assert_eq!(cluster.edge(2).replica().app().digest(), APP.digest());
-}
-
-#[test]
-fn an_edge_takes_no_batch_until_it_has_heard_the_rules_and_a_restart_is_no_hearing() {
-    let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
-    let write = phone.show(1, 5);
-    cluster.cut_off.insert(2);
-    cluster.wipe_with(2, APP.clone());
-    for _ in 0..2 {
-        cluster.run(10_000);
-        let session = phone.device.begin_sync();
-        let request = phone.device.request(&mut phone.disk, &session).unwrap().request;
-        let refusal = cluster.try_ask(2, Request::Sync(phone.identity.caller(), request)).err();
-        assert_eq!((refusal, phone.device.stage(write)), (Some(Refusal::CatchingUp), Stage::Saved));
-        cluster.restart(2);
-    }
-    // It has heard one edge, and still waits for the other.
-    cluster.cut_off = [1].into();
-    cluster.run(3_000);
-    assert!(cluster.edge(2).is_catching_up());
-    phone.sync(&mut cluster, 2);
-    assert_eq!(cluster.settled_count(1), 5);
 }
 
 #[test]
