@@ -96,7 +96,7 @@ fn a_keeper_that_is_still_being_sent_the_summary_puts_none_of_its_updates_in_dou
     cluster.wipe(0);
     cluster.run(5_000);
     let reply = try_upload(&mut cluster, 3, 0..1, 1).remove(0);
-    assert!(!reply.sealed.is_empty() && !reply.receipts[0].safe, "{reply:?}");
+    assert!(!reply.sealed.is_empty() && reply.in_doubt.is_empty(), "{reply:?}");
     cluster.choked = None;
     cluster.run(10_000);
     upload(&mut cluster, 0, 0..1, 1);

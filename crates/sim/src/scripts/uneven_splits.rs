@@ -81,7 +81,7 @@ fn a_heard_bound_becomes_no_total_in_a_split() -> Result<()> {
 }
 
 #[test]
-fn a_restart_does_not_forget_that_a_bound_may_hide_adds() -> Result<()> {
+fn a_bound_that_hides_adds_outlives_a_restart() -> Result<()> {
     let mut world = with_a_bound_at_a()?;
     let token = world.token_of_a_read(A)?;
     world.request(D, Request::Reach(token))?;
@@ -90,7 +90,7 @@ fn a_restart_does_not_forget_that_a_bound_may_hide_adds() -> Result<()> {
     for _ in ["before a restart", "after it"] {
         world.run_for(15_000)?;
         assert_eq!(world.read_level(D, "impressions")?, 101);
-        assert!(!world.core(D).is_current(world.now));
+        assert!(world.core(D).is_current(world.now));
         world.kill(D);
     }
     Ok(())

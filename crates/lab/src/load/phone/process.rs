@@ -13,13 +13,16 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use driftwood::{App, Config, Device, Error, Row, Write};
+use driftwood::{App, Config, Device, Error, Row};
 use driftwood_edge::cluster::Profile;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::task::spawn_blocking;
 
-use super::{Attempt, Fetched, SILENCE, Setback, real::list_of};
+use super::{
+    Attempt, Fetched, SILENCE, Setback,
+    real::{list_of, record_impressions},
+};
 use crate::{
     load::{
         cluster::APP_SQL,
@@ -147,8 +150,7 @@ pub fn serve() -> anyhow::Result<()> {
         match order {
             Order::Count => send(output, &device.status()?.saved)?,
             Order::Record(batch) => {
-                let add = |id| Write::add("impressions", i64::from(id), 1);
-                device.write(&Vec::from_iter(batch.into_iter().map(add)))?;
+                record_impressions(&device, &batch)?;
                 send(output, &())?;
             }
             Order::SyncAt(url) => send(output, &sync_at(&device, &url)?)?,

@@ -27,6 +27,18 @@ use crate::{
     workload::{CampaignId, PhoneId, PlannedSync},
 };
 
+/// Pinecrest's `max_keys`, so that each call fits in a batch.
+const ADDS_PER_CALL: usize = 20_000;
+
+/// Saves one impression of each of the `campaigns`.
+pub(super) fn record_impressions(device: &Device, campaigns: &[CampaignId]) -> anyhow::Result<()> {
+    let add = |&id: &CampaignId| Write::add("impressions", i64::from(id), 1);
+    for call in campaigns.chunks(ADDS_PER_CALL) {
+        device.write(&Vec::from_iter(call.iter().map(add)))?;
+    }
+    Ok(())
+}
+
 pub(super) struct Real {
     home: Home,
     device: Option<Device>,
@@ -76,8 +88,7 @@ impl Real {
                 fs::rename(&backup, &home.folder)?;
             }
             let device = home.open()?;
-            let add = |&id: &CampaignId| Write::add("impressions", i64::from(id), 1);
-            device.write(&Vec::from_iter(batch.iter().map(add)))?;
+            record_impressions(&device, &batch)?;
             if !errand.back_up {
                 return anyhow::Ok(device);
             }

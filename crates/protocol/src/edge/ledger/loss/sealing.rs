@@ -266,7 +266,7 @@ impl Book {
     }
 
     /// Once the keepers have gone on without the summary, its totals cannot be merged with theirs.
-    pub(super) fn wants_summary(&self) -> bool {
+    pub(in crate::edge::ledger) fn wants_summary(&self) -> bool {
         self.is_provisional && self.lacks_summary()
     }
 

@@ -110,9 +110,12 @@ impl Ledgers {
         self.fold(id, tree, io);
     }
 
-    /// Whether this edge's own book can tell how a ledger stands. A new keeper must ask a mate.
+    /// Whether this edge's own book can tell how a ledger stands. A new keeper must ask a mate, and so
+    /// must one that would doubt updates which its seal's summary may have.
     pub fn speaks_for(&self, ledger: LedgerId) -> bool {
-        self.books.get(&ledger).is_some_and(|book| book.past != Past::Inherited)
+        self.books
+            .get(&ledger)
+            .is_some_and(|book| book.past != Past::Inherited && !book.wants_summary())
     }
 
     pub fn copies(&self) -> BTreeMap<LedgerId, LedgerCopy> {

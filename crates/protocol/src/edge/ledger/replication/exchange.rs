@@ -147,7 +147,9 @@ impl Ledgers {
                 if let Offered::Admitted(_, runs) = offer {
                     self.admit(from, batch.id, runs, tree, io);
                 }
-                let shows_it = |book: &Book| book.is_publishing() && !book.awaits_its_past();
+                let shows_it = |book: &Book| {
+                    book.is_publishing() && !book.awaits_its_past() && !book.wants_summary()
+                };
                 let is_answered = matches!(offer, Offered::Inquiry(_))
                     && self.books.get(&batch.id.ledger).is_some_and(shows_it);
                 let totals = is_answered.then(|| {
