@@ -11,7 +11,7 @@ use bytes::Bytes;
 use driftwood_edge::api::value_to_json;
 use driftwood_flow::{RelationId, Rows};
 use driftwood_protocol::{
-    MemoryStorage, Remnant, Request, Response, SyncReply, SyncRequest,
+    MemoryStorage, Receipt, Remnant, Request, Response, SyncReply, SyncRequest, Updates,
     download::{Fetch, PackSizes},
 };
 use serde::{Deserialize, Serialize};
@@ -172,7 +172,9 @@ fn assert_same_answer(now: &Exchange, then: &Exchange) {
     assert_eq!(now.has_holes(), then.has_holes(), "chunks are cut or named otherwise");
     assert_eq!(now.parts, then.parts, "{CHANGED}");
     let mut parts = then.parts.iter();
-    let (now, then) = (now.reply(), then.reply());
+    let (games_file, now, mut then) = (then.request().version, now.reply(), then.reply());
+    // `c662031f` could call a list current though it lacked the game's SQL file.
+    then.may_be_stale |= then.version.as_ref().is_some_and(|it| it.id < games_file);
     let safe = |it: &SyncReply| Vec::from_iter(it.receipts.iter().map(|receipt| receipt.safe));
     assert_eq!(safe(&now), safe(&then));
     let flags = |it: &SyncReply| [it.may_be_stale, it.lacks_own_updates, it.catching_up];
@@ -261,7 +263,13 @@ impl Game {
                 device.receive_head(0, disk, session, &asked, &head).unwrap();
                 break "cut".into();
             }
-            let reply = SyncReply::decode(&sent).unwrap();
+            let mut reply = SyncReply::decode(&sent).unwrap();
+            // A check now asks how writers stand. A recording lacks the answers, as if no keeper gave any.
+            if asked.request.check.is_some() && reply.receipts.is_empty() {
+                let nothing = Updates::default().encode();
+                let inquiries = asked.request.uploads.iter().filter(|it| it.updates == nothing);
+                reply.receipts = inquiries.map(|_| Receipt::default()).collect();
+            }
             device.receive(0, disk, &mut session, &asked, &reply).unwrap();
             parts.iter().for_each(|it| device.receive_part(0, disk, &mut session, it).unwrap());
         };
