@@ -41,3 +41,23 @@ An edge no longer turns to another ledger under a lost total. Its overlay shows 
 ## Upgrading
 
 The wire keeps the old fields, which are sent empty. A keeper of `c662031f` holds updates back until its mates have vouched for a total, so an upgraded mate vouches for any. The migration keeps the totals that were found lost, and drops the rest: held-back updates were always in the books.
+
+## What the deletion uncovered
+
+Held-back updates had also hidden another fault. A wiped keeper that was still being sent its seal's summary put updates in doubt which that summary has. It now leaves the answer to a mate.
+Three scripts of seals, one of an uneven split, and `phone-is-current-without-its-own-batch` had asserted the withdrawn promises, and are judged by the new bounds.
+
+## The independent checks of the new judges
+
+Two checks read the tests, and ran nothing. Both found that the cases' judge of a side retried until a page was right, and never looked for a fall. It now judges every page. These are still weaker than they could be:
+
+- `sim/src/sides.rs` is off for good after any lost disk or change of layout, `sources.rs` demands no sum in a split of a tall tree, and no planted bug is caught only by those.
+- `sim/src/verdict.rs` exempts a whole phone that has added under a lost total, where those keys would do.
+- `early_totals.rs` exempts the carrier from not waiting, and `sums.rs` still allows the time of holding back, and ranges where each story could pin its value.
+- The nine planted bugs compile, and have not been played. Nor have the sweeps been run.
+
+They also found three things in the product or its promise:
+
+- After any earlier loss, a total that stands for seven rounds begins an epoch even if the roll call then finds its writes.
+- The promise owes no sum over ledgers where links form no side, or a disk is lost during the split. The check of the wording showed that a tree cannot give the first. The second is not proved.
+- `status` reports what is still hidden, and not all that was lost.

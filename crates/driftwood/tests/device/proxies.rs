@@ -72,7 +72,7 @@ fn a_backlog_gets_through_a_proxy_that_refuses_large_bodies() {
     let phone = cluster.phone("a");
     let songs = (0..40_000_i64).map(|n| n.wrapping_mul(0x1234_5678_9abc_def1));
     let plays = Vec::from_iter(songs.map(|song| Write::add("plays", song, 1)));
-    plays.chunks(100).for_each(|call| _ = phone.write(call).unwrap());
+    plays.chunks(10_000).for_each(|call| _ = phone.write(call).unwrap());
     play(&phone, 1);
     let error = phone.sync_at(&limited(1000)).unwrap_err();
     assert!(error.to_string().contains("413"), "{error}");

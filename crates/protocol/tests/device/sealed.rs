@@ -97,6 +97,9 @@ fn a_keeper_that_is_still_being_sent_the_summary_puts_none_of_its_updates_in_dou
     cluster.run(5_000);
     let reply = try_upload(&mut cluster, 3, 0..1, 1).remove(0);
     assert!(!reply.sealed.is_empty() && reply.in_doubt.is_empty(), "{reply:?}");
+    // A mate that has the summary answers for it.
+    let is_known = |it: &driftwood_protocol::Standing| it.summarized.is_some();
+    assert!(reply.receipts.iter().all(|it| it.safe && it.standing.iter().any(is_known)));
     cluster.choked = None;
     cluster.run(10_000);
     upload(&mut cluster, 0, 0..1, 1);

@@ -1,0 +1,47 @@
+# The reviewed bugs, one by one
+
+An independent review of `c662031f` split its known issues into 94 bugs, and added 18 cases. This is where each stands. The linked entries have the tests, the options and what was tried.
+
+| Numbers | Fixed | Open | Entry |
+|---|---|---|---|
+| 1 to 10, 15, 18, 19: "current" | 1, 6 to 10, 18; 5 and 15 in part, by reading | 2, 19 | [current](bugs/current-while-lacking-counts.md) |
+| 3, 4, 11 to 14, 16, 17, 81, 82: sums, and the stall | 11, and 16 at its own load. The restated promises end 3, 4, 13, 14, 81 and 82 | 12; 17 was not tried | [promises](fewer-promises-about-counts.md), [late edges](doing-less-when-late.md) |
+| 20 to 26: a write lacks its past | 20, for new files | 21; 22 to 26 were not begun | [files](bugs/files-and-copies.md) |
+| 27 to 35: SQL files | 27, 28, 30 to 32 | 29, whose cure was taken out; 33 to 35 | the same |
+| 36 to 47: clocks and connectors | 40, 41, 43, 45 to 47; 42 is reported | 36 to 38, 44, with no cure tried | [connectors](connectors-that-guessed.md) |
+| 39, 48 to 56, 66, 67: phones | 48, 50, 52 to 54; 39 within a boot; 66 and 67 for copied files | 49, whose cure was taken out; 51, 55, 56; 66 and 67 for a disk's image | [phones](bugs/what-a-phone-keeps.md) |
+| 57 to 64: order and tokens | | All, not begun | |
+| 65, 68 to 74: copies and old machines | 65, 71, 72; 68 by `rescue`; 69 and 70 up to sixty CAs | 73, 74 | [files](bugs/files-and-copies.md) |
+| 75 to 80, 83: pacts and seals | 75 to 78, 83 | 79, 80 | [third copy](bugs/gaps-of-the-third-copy.md) |
+| 84 to 94: old programs | 93. The rest end with [the oldest release](oldest-release.md) | | |
+| The 18 cases, and the console's four wrong answers | All | | also [admission](admission-and-large-jobs.md) |
+
+## Which are forced
+
+An independent check read the documents, and looked for one behaviour that is right in both histories.
+
+| Bug | Verdict |
+|---|---|
+| 29 over HTTP; 39 offline across a reboot; 55 for unlisted rows; 81 | Forced |
+| 2 | Not forced: an edge could say "not current" while any edge is silent. One dead edge then takes *current* from all, so the check would call it a choice |
+| 21 | Not forced: edges' writes to sets could have dots |
+| 66, a running clone | Not forced: each write could have a random name, on three keepers for good. It is listed as a choice, and 67 as a known issue |
+| 73 | Not forced: unrelated restores could stay unordered |
+| 74 | Forced only for a rollback of every file. A second synced file would show the rest |
+
+## The branch that was lost
+
+An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is gone. Only its cases' names survive.
+
+| Find | Now |
+|---|---|
+| `rolled-back-game-has-its-waiting-writes-refused`, `issuers-replaced-role-has-saved-writes-refused`, `edge-with-a-full-uplink-calls-an-old-read-current` | Written again from their names, seen to fail, and fixed. The stories may differ from the lost ones |
+| `stamp-from-across-a-split-hides-earlier-adds`, `stamp-from-away-edges-hides-the-majoritys-adds` | Within the restated promise, which `scripts::sides` judges |
+| `blind-insert-undoes-an-old-games-remove`, `two-dead-edges-take-current-from-the-others`, `probe-that-grows-suspends-another-view`, `restore-of-one-edge-trusts-an-old-machine` | Regressions of that branch alone |
+
+## Tests that are still owed
+
+- The model test of a phone's whole life, and the holes through which 21 planted bugs survived.
+- The judge of every answer that says "current" runs only in `sim --slow-edges`. On other histories it failed four tests, of which one was read, and is a known issue.
+- The replay of `c662031f`'s transcripts supplies empty answers to a check's new inquiries, so it does not show that such an edge answers them.
+- No test shows that `status` tells two builds apart, or that an upgraded follower resumes from its slot.
