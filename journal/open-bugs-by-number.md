@@ -16,6 +16,9 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 | 84 to 94: old programs | 93. The rest end with [the oldest release](oldest-release.md) | | |
 | The 18 cases, and the console's four wrong answers | All | | also [admission](admission-and-large-jobs.md) |
 
+Two independent attempts to break the fixes found no regression, and two losses that `c662031f` has too. Both are open, with no cure tried:
+`phone-restored-in-place-loses-safe-writes` and `retired-sender-takes-its-held-rows-along`. They did not try old machines after a restore, read tokens, or slow links and disks.
+
 ## Which are forced
 
 An independent check read the documents, and looked for one behaviour that is right in both histories.
