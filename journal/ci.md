@@ -50,6 +50,12 @@ So the build now links only what the cases run, and does not optimise the genera
 Lints and the planted bugs' types use that profile too, since they built macros, SQLite and OpenSSL optimised and never ran the last two. Those gains were not timed by themselves.
 Thin LTO stays, though it is about a third of the build: the cases should run what is shipped.
 
+## The first whole runs
+
+With the dependencies built and the workspace's crates changed, a run took 13 min 22 s on 30 cores. The release build ended at 216 s, and the test build at 268 s.
+One test failed: the load tool's sabotage of resumed syncs went unnoticed. It shows only if a phone comes back before its count has spread. On four cores the tool has one, its phones waited 750 to 2,100 ms, and it noticed
+in one run of five. `c662031f` missed it too, in one run of two. On eight or sixteen cores they waited about 50 ms, and it noticed in nine of nine. So `timed` has eight cores, and the test is unchanged. On a small machine it can still fail.
+
 ## Checks that were taken back
 
 | | Outcome |

@@ -12,6 +12,7 @@ mod steps;
 use std::{
     env,
     io::{self, PipeWriter, Write},
+    iter,
     process::Command,
     sync::OnceLock,
     thread,
@@ -40,6 +41,8 @@ const SCRIPTS_LINTS: &str = "scripts' lints";
 const CORES_PER_STEP: usize = 4;
 /// What a test program that may judge by the clock has to itself.
 const CORES_PER_PROGRAM: usize = 4;
+/// The first runs the load tool beside its edges, and a tool that is short of cores misses wrong answers.
+const CORES_OF_FIRST_PROGRAM: usize = 8;
 /// One such program runs for every so many cores. The fault cases have the other cores meanwhile.
 const MACHINE_CORES_PER_PROGRAM: usize = 10;
 
@@ -171,10 +174,10 @@ impl Check {
             // Otherwise the first tests' syncs would wait behind gigabytes that the builds wrote.
             shell::run(Command::new("sync").arg("-f").arg(shell::target()?))?;
             for own in self.programs_cores() {
-                let mut returns = returns.try_clone()?;
+                let (mut returns, first) = (returns.try_clone()?, next());
                 scope.spawn(move || {
                     cores::pin_this_thread(own);
-                    while let Some((name, mut command)) = next() {
+                    for (name, mut command) in first.into_iter().chain(iter::from_fn(next)) {
                         self.step(name, &mut command);
                     }
                     // The fault cases may have ended.
@@ -188,7 +191,9 @@ impl Check {
     /// The cores of each test program that runs at one time.
     fn programs_cores(&self) -> impl Iterator<Item = &[usize]> {
         let programs = (self.cores.len() / MACHINE_CORES_PER_PROGRAM).max(1);
-        self.cores.rchunks(CORES_PER_PROGRAM).take(programs)
+        let (rest, first) =
+            self.cores.split_at(self.cores.len().saturating_sub(CORES_OF_FIRST_PROGRAM));
+        iter::once(first).chain(rest.rchunks(CORES_PER_PROGRAM)).take(programs)
     }
 
     /// How many steps that only compute may run at once.
