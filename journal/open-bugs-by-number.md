@@ -18,6 +18,7 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 
 Two independent attempts to break the fixes found no regression, and two losses that `c662031f` has too. Both are open, with no cure tried:
 `phone-restored-in-place-loses-safe-writes` and `retired-sender-takes-its-held-rows-along`. They did not try old machines after a restore, read tokens, or slow links and disks.
+A third check recorded 24 histories of three to seven edges, on seeds chosen beforehand: splits, lost and old disks, and three rolling upgrades. All held 107 promises, over 76,870 writes. It left out seals, the export and power cuts.
 
 ## Which are forced
 
@@ -47,4 +48,7 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 - The model test of a phone's whole life, and the holes through which 21 planted bugs survived.
 - The judge of every answer that says "current" runs only in `sim --slow-edges`. On other histories it failed four tests, of which one was read, and is a known issue.
 - The replay of `c662031f`'s transcripts supplies empty answers to a check's new inquiries, so it does not show that such an edge answers them.
+- The simulator hands each edge its starting rules, so it never replaces an assumed file. Without that, four tests failed. In seed 546 of the plain histories, the record that marks a file as assumed was damaged,
+  and its value, which nothing uses, was read without a report. Seeds 127 and 274 panicked too, with corrupt disks, and were not traced. In seed 86 with new files, an edge went from one first version to another, which by reading is the replacement itself.
+  The record should be decoded, and the judge should allow that one step.
 - No test shows that `status` tells two builds apart, or that an upgraded follower resumes from its slot.

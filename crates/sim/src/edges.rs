@@ -356,6 +356,10 @@ impl World {
         match Edge::open_tuned(app, charter, id, start, tuning, &mut node.disk, clock) {
             Ok(mut edge) => {
                 edge.set_relay_keys(&RelayKeys::new(["the cluster's secret"]));
+                // Its starting file stands for the rules that a real edge keeps beside its witness.
+                if edge.has_assumed_file() {
+                    edge.recall_rules(&edge.charter().rules(), clock, &mut node.disk);
+                }
                 let (is_frozen, so_far) = (node.disk.is_full, std::mem::take(&mut node.outage));
                 if is_frozen {
                     edge.begin_outage(so_far);
