@@ -75,3 +75,7 @@ The guess was that two cores would fail many. They failed none: `cli` passed in 
 What failed was the lab, which refuses a folder where a sync is free: all of `timed`, both comparisons of servers, and twelve tests of `lab`. Those are now skipped there, by name and with the reason.
 Letting them run on a tmpfs was the other option, but they would pass while testing less than their names say. The Kotlin test failed too, because Maven needs a home folder and `nobody` has none.
 On a disk, as root, those same tests passed on two cores: `timed` in 598 s, the comparisons in 50 s, and those of `lab` in 86 s. So nothing is skipped for want of cores.
+
+## Not yet shown
+
+A warm run took 11 min 17 s on 32 cores. No cold run has been timed. `--quick`, a run on two cores and the controls have not been played with the code of storage version 11.

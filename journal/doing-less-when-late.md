@@ -64,3 +64,12 @@ No run above had a stale list or a backward read, by either rule. So the 7,850 o
 
 - That dozing alone would halve the turns. Waves were running at 15 returns a second.
 - That large hellos cost much.
+
+## With the deletions merged
+
+`9b851b59` ran `split-light.toml` on a quiet machine of 32 cores, once for each seed, with 420 s allowed.
+
+| Edges, seed | Result |
+|---|---|
+| 500, 77120945 | Passed, in 328 s. All 2,026 syncs finished, with no wrong answer. 1,662 CPU-seconds, and agreement 18.4 s after the last fault. Returns waited 182 ms at the median, and 71 s at the 99th percentile |
+| 1,000, 60418273 and 31950662 | Neither ended in 420 s, and their progress was not kept. So they are neither passes nor stalls. Allow about 850 s |
