@@ -79,3 +79,5 @@ On a disk, as root, those same tests passed on two cores: `timed` in 598 s, the 
 ## Not yet shown
 
 A warm run took 11 min 17 s on 32 cores. No cold run has been timed. `--quick`, a run on two cores and the controls have not been played with the code of storage version 11.
+
+The last run failed only in the set-up of `export-misses-a-lost-commit`: an exporter that started beside three paused edges kept timing out on them. It had passed in the three runs before, and had once timed out before this work. The case is unchanged, and the cause is not traced.
