@@ -15,18 +15,17 @@ mod sql;
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
-    sync::mpsc::{self, Sender},
+    sync::{
+        Arc,
+        mpsc::{self, Sender},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow};
-use driftwood_client::{
-    Client, Error,
-    api::{ErrorCode, ExportSource},
-};
+use driftwood_client::{Client, Error, api::ExportSource};
 use driftwood_flow::App;
 use driftwood_protocol::export::{Destination, ExportError, Page};
-use rand::seq::SliceRandom;
 use serde_json::json;
 
 use self::{
@@ -168,26 +167,26 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
     }
 }
 
-/// Asks any edge, but for those of a release that has no export, as some are during an upgrade.
+/// Asks all the edges of the profile at once, so that silent ones delay nothing.
 fn first_source(connection: &Connection, patience: Duration) -> Result<ExportSource> {
-    let profile = connection.access.administrator()?;
-    // In another order each time, since a client gives up after a few silent edges.
-    let mut seats = Vec::from_iter(profile.seats());
-    seats.shuffle(&mut rand::rng());
-    let (mut without_exports, mut forbidden) = (None, None);
-    for seat in seats {
-        match Client::starting_at(&profile, seat)?.with_patience(patience).export_source() {
-            Err(Error::Refused { code: ErrorCode::NotFound, .. }) => {}
-            // That edge may have missed the file with the export, or with the grant.
-            Err(error @ Error::Refused { code: ErrorCode::Forbidden, .. }) => {
-                forbidden = Some(error)
-            }
-            Ok(source) if !has_exports(&source) => without_exports = Some(source),
-            answer => return Ok(answer?),
+    let profile = Arc::new(connection.access.administrator()?);
+    let (answer, answers) = mpsc::channel();
+    for seat in profile.seats() {
+        let (profile, answer) = (profile.clone(), answer.clone());
+        let ask = move || Client::only_at(&profile, seat)?.with_patience(patience).export_source();
+        std::thread::spawn(move || _ = answer.send(ask()));
+    }
+    drop(answer);
+    // An edge may have missed the file with the export, or with the grant.
+    let mut others = Vec::new();
+    for answer in answers {
+        match answer {
+            Ok(source) if has_exports(&source) => return Ok(source),
+            other => others.push(other),
         }
     }
-    let outdated = || anyhow!("the edges run a release that has no export; upgrade them");
-    without_exports.ok_or_else(|| forbidden.map_or_else(outdated, Into::into))
+    let best = others.into_iter().min_by_key(|it| it.as_ref().err().map(Error::is_passing));
+    Ok(best.context("the profile lists no edge")??)
 }
 
 fn has_exports(source: &ExportSource) -> bool {

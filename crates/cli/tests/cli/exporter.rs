@@ -345,3 +345,18 @@ fn only_those_who_may_export_do_and_nobody_reads_what_is_only_exported() {
     }
     desk.run("export --once --to ./day=1");
 }
+
+#[test]
+fn an_exporter_starts_though_most_addresses_of_its_profile_are_silent() {
+    let (_edges, desk, mut client) = edges(1);
+    let mut due = Bills::new();
+    bill(&mut client, &mut due, &mut StdRng::seed_from_u64(7));
+    // Like paused edges, these take a connection and say nothing.
+    let silent = [(); 60].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut profile = driftwood_client::Profile::load(&desk.path("accountant.toml")).unwrap();
+    profile.edges.extend(silent.iter().map(|it| format!("https://{}", it.local_addr().unwrap())));
+    profile.save(&desk.path("accountant.toml")).unwrap();
+
+    desk.run("export --to books --once --patience 10 --profile accountant.toml");
+    assert_eq!(bills_in_folder(&desk, "books"), due);
+}
