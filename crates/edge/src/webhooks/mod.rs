@@ -200,18 +200,21 @@ impl Hook {
             Err(error) = offers => Err(error),
             Err(error) = watcher::watch(self, &service.inbox), if rank.is_some() => Err(error),
             Err(error) = delivery::deliver(self, rank.unwrap_or(senders.len())) => Err(error),
+            Err(error) = watcher::await_date(self, &service.inbox), if rank.is_none() => Err(error),
             outcome = self.keep_tidy(rank.is_some()) => outcome,
         }
     }
 
-    /// Forgets old deliveries, and keeps the status current. At a former sender it ends once nothing waits.
+    /// Forgets old deliveries, and keeps the status current. At a former sender it ends once nothing waits or is held.
     async fn keep_tidy(&self, is_sender: bool) -> Result<(), QueueError> {
         let mut earlier = None;
         loop {
+            // First, since held rows become events.
+            let may_end = !is_sender && !self.with_queue(|queue| queue.holds_any()).await?;
             let newest = self.measure().await?;
             // That of the look before, or steady events would always have some copy under way.
             self.due.store(earlier.replace(newest).unwrap_or(newest), Relaxed);
-            if !is_sender && newest == 0 {
+            if may_end && newest == 0 {
                 return Ok(());
             }
             sleep(PAUSE).await;

@@ -170,6 +170,10 @@ impl Queue {
         Ok(transaction.commit()?)
     }
 
+    pub fn holds_any(&self) -> Result<bool> {
+        Ok(self.database.prepare_cached("SELECT 1 FROM held")?.exists([])?)
+    }
+
     /// Notes that a row which comes and goes now is missed.
     pub fn note_gap(&mut self, now_s: i64) -> Result<()> {
         let sql = "INSERT INTO gap VALUES (1, ?1, ?1) ON CONFLICT DO UPDATE SET last = ?1";

@@ -36,7 +36,8 @@ impl Hooks {
 
 impl Hook {
     async fn has_handed_over(&self, senders: &[EdgeId]) -> bool {
-        let Ok(last) = self.with_queue(|queue| queue.last_waiting()).await else { return false };
+        let look = self.with_queue(|queue| Ok((queue.holds_any()?, queue.last_waiting()?)));
+        let Ok((false, last)) = look.await else { return false };
         let receipts = lock(&self.receipts);
         let has_all = |edge: &&EdgeId| receipts.get(edge).copied() >= last;
         senders.iter().filter(has_all).count() >= senders.len().min(RECIPIENTS)

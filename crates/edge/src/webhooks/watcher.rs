@@ -54,6 +54,17 @@ enum Dating {
     Wrong,
 }
 
+impl Dating {
+    fn of(today: Option<Date>, committed: &Committed) -> Self {
+        let agreed = committed.replica().calendar().agreed;
+        match today.zip(agreed).map(|(own, agreed)| own.days() - agreed.days()) {
+            _ if today <= agreed => Self::Agreed,
+            Some(2..) if committed.is_date_outvoted() => Self::Wrong,
+            _ => Self::Unconfirmed,
+        }
+    }
+}
+
 enum Changes {
     Steps(Vec<Arc<Step>>),
     Snapshot(Vec<Row>),
@@ -135,6 +146,20 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
     }
 }
 
+/// What is left to do for a former sender: the rows that it holds still wait for their date.
+pub(super) async fn await_date(hook: &Hook, inbox: &Inbox) -> Result<Infallible, QueueError> {
+    loop {
+        let date = inbox.read(|committed| {
+            let today = committed.replica().calendar().today;
+            Ok((today, Dating::of(today, committed)))
+        });
+        if let Ok((today, dating)) = date.await {
+            settle_held(hook, today, dating).await?;
+        }
+        sleep(PAUSE).await;
+    }
+}
+
 /// Drops the held rows that a wrong clock has shown, and releases the others once the date is agreed.
 /// Says whether it has dropped any.
 async fn settle_held(hook: &Hook, today: Option<Date>, dating: Dating) -> Result<bool, QueueError> {
@@ -163,14 +188,8 @@ fn look(committed: &mut Committed, name: &str, cursor: Option<Cursor>) -> Result
         let message = format!("{name} has more than {ROWS_MAX} rows");
         return Err(Failure::new(ErrorCode::TooLarge, message));
     }
-    let calendar = committed.replica().calendar();
-    let today = calendar.today.filter(|_| app[view].reads_today());
-    let days_ahead = today.zip(calendar.agreed).map(|(own, agreed)| own.days() - agreed.days());
-    let dating = match days_ahead {
-        _ if today <= calendar.agreed => Dating::Agreed,
-        Some(2..) if committed.is_date_outvoted() => Dating::Wrong,
-        _ => Dating::Unconfirmed,
-    };
+    let today = committed.replica().calendar().today.filter(|_| app[view].reads_today());
+    let dating = Dating::of(today, committed);
     // Nothing is recorded then, so no snapshot is needed.
     let steps = steps.or_else(|| (dating == Dating::Wrong).then(Vec::new));
     let changes = steps.map_or_else(|| Changes::Snapshot(rows.iter().collect()), Changes::Steps);
