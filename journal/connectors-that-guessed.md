@@ -32,11 +32,18 @@ Each case named here failed on `c662031f` before its fix. No figure of speed was
 - **The only copy** (`status-vouches-for-a-webhook-events-only-copy`). A status reads the queue, and waits up to 0.7 s for receipts that are under way. Without that wait, steady events would always have some copy missing.
 - **A full queue** (`full-webhook-queue-leaves-no-trace-of-its-gap`). A disk is finite, so the rows are still missed. The queue keeps the first and last time of that, and `status` says so. An event for the gap would tell the receiver itself, but one that refuses unknown types would then fail for good.
 
+## A second pass
+
+| Bug | Chosen | Not chosen |
+|---|---|---|
+| An exporter beside paused edges waited (the set-up of `export-misses-a-lost-commit` failed in two runs of five). It asked edges in turn, and by reading a paused one costs 8 s, since the handshake counts as a read. Three in a row passed the case's 20 s. | It asks all at once, and takes the first good answer. That also deleted the search for a release that has an export. | A shorter timeout, which fails on slow links. The first guess was the timeout of 3 s to connect, which gave too low a chance. |
+| A retired sender took its held rows along (`retired-sender-takes-its-held-rows-along`) | A former sender goes on settling held rows by the same rule, keeps its queue for them, and has not handed over until then. | To offer held rows to other senders. Queues would no longer merge by one rule, and `c662031f` would post them early. |
+| 37: most clocks jump (`clocks-that-jump-close-today`) | The date rises by one day, or as far as one edge's clock has come a day at a time, or to a date that an operator has typed. The majority is still needed, so a slip in that date closes nothing. It is one date in memory. | An operator for every rise of two days, which a pair with one edge away for a weekend would need too. A limit on the rate, which only delays the loss. To have `cluster up` confirm at each start, which trusts one clock again. |
+| 36: a write to a closed day was discarded in silence | It is counted as `expired`, in the reply and in the device's status. A device counts an update when it is written, or when it hears the date that closes it while it is not safe. That may include one that an edge counted just before, which is gone too. | A refusal, or a sync that is not `safe`. Every return after three days would then need `discard`, and one write may have open and closed keys. |
+| 44: wide rows showed in parts (`follower-shows-half-a-transaction-of-wide-rows`) | A request to `prepare` names a table's columns once. A flag then takes 6 bytes, and a gap 3 or 4, so 2 MB of PostgreSQL's rows stay under 15 MB for any pattern of nulls. Only rows with over 1 KB of names use it, so most followers still work with edges of `c662031f`. | Positions by the SQL file's order, which a new file may change. Lists with `null` for gaps: 25 MB at 1,000 columns. Compression, which leaves 150 MB to parse. Staged writes. |
+
+Tests that let days pass in one step now confirm the date first, so that they still test the majority's rule alone. The test of 36 asked for a sync that is not safe, and now asks for the count.
+
 ## Open
 
-None of these was tried.
-
-- **A stolen edge closes days.** The date is part of the era, so an edge that refuses one is cut off. "Its own clock, or two peers" needs each peer's word at first hand, since votes are relayed unsigned. And the same edge can still forge a layout.
-- **Most clocks jump.** To wait for an operator needs a command, and an endorsement in the charter. A cluster that was off for a weekend would need it too.
-- **A write to a closed day is called safe** under `export = 'never'`. A phone knows the agreed date, but not whether its write was counted before the day closed, and one write may have open and closed keys. It needs a fate of its own in receipts and in every SDK.
-- **A transaction of over 15 MB as JSON shows in parts.** It needs staged writes, or a form of write that names each column once.
+- **A stolen edge closes days.** The date is part of the era, so an edge that refuses one is cut off. "Its own clock, or two peers" needs each peer's word at first hand, since votes are relayed unsigned. And the same edge can still forge a layout, or delete every row.

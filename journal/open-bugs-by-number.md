@@ -8,7 +8,7 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 | 3, 4, 11 to 14, 16, 17, 81, 82: sums, and the stall | 11, and 16 at its own load. The restated promises end 3, 4, 13, 14, 81 and 82 | 12; 17 was not tried | [promises](fewer-promises-about-counts.md), [late edges](doing-less-when-late.md) |
 | 20 to 26: a write lacks its past | 20, for new files | 21; 22 to 26 were not begun | [files](bugs/files-and-copies.md) |
 | 27 to 35: SQL files | 27, 28, 30 to 32 | 29, whose cure was taken out; 33 to 35 | the same |
-| 36 to 47: clocks and connectors | 40, 41, 43, 45 to 47; 42 is reported | 36 to 38, 44, with no cure tried | [connectors](connectors-that-guessed.md) |
+| 36 to 47: clocks and connectors | 37, 40, 41, 43 to 47; 36 and 42 are reported | 38 | [connectors](connectors-that-guessed.md) |
 | 39, 48 to 56, 66, 67: phones | 48, 50, 52 to 54; 39 within a boot; 66 and 67 for copied files | 49, whose cure was taken out; 51, 55, 56; 66 and 67 for a disk's image | [phones](bugs/what-a-phone-keeps.md) |
 | 57 to 64: order and tokens | | All, not begun | |
 | 65, 68 to 74: copies and old machines | 65, 71, 72; 68 by `rescue`; 69 and 70 up to sixty CAs | 73, 74 | [files](bugs/files-and-copies.md) |

@@ -152,7 +152,16 @@ class ClockedCluster(Cluster):
             *self.options,
         )
 
+    def confirm(self, day, seats=None):
+        """The operator's word that the day has come, which any clocks that give it then need no more."""
+        for seat in seats or range(len(self.urls)):
+            self.http(
+                "/v1/confirm-date", {"date": self.day(day)}, self.token("admin", "administrator"), self.urls[seat]
+            )
+
     def await_agreed(self, day, seats=None):
+        if day > 1:
+            self.confirm(day, seats)
         for seat in seats or range(len(self.urls)):
             assert until(lambda: self.ask(seat, "/v1/status").get("agreed_date") == self.day(day), 40), (
                 f"edge {seat} is not on day {day}"

@@ -186,6 +186,8 @@ typedef struct DriftwoodStatus {
   uint64_t waiting;
   // How many writes are refused for good, and not yet discarded.
   uint64_t refused;
+  // How many writes count nowhere, since their day closed before they were safe, and no export has them.
+  uint64_t expired;
 } DriftwoodStatus;
 
 // What one write or one download did. Free both lists of rows.

@@ -1,6 +1,6 @@
 //! How a charter is merged.
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
 /// The options of `POST /v1/charter`.
@@ -17,4 +17,12 @@ pub struct AmendQuery {
 impl AmendQuery {
     /// For passing on a charter that an edge gave. Its SQL file is in force already.
     pub const RELAY: Self = Self { force: true, dry_run: false };
+}
+
+/// An operator's word that a date has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DateConfirmation {
+    /// Today in UTC, as `YYYY-MM-DD`.
+    pub date: String,
 }

@@ -63,7 +63,8 @@ pub(super) fn wrong_dates(survey: &ClusterStatus) -> Option<String> {
     };
     let edges = named(with_clocks(survey).filter(is_wrong).map(|it| it.edge))?;
     Some(format!(
-        "the cluster's date is {agreed}, but it is another day at {edges}; set the clocks right"
+        "the cluster's date is {agreed}, but it is another day at {edges}; set the clocks right, \
+         or if days have passed in which no edge ran, run `driftwood cluster confirm-date` with today's date"
     ))
 }
 

@@ -5,6 +5,7 @@
 
 mod amend;
 mod cluster;
+mod column_lists;
 mod copies;
 mod credentials;
 mod device_count;
@@ -23,8 +24,9 @@ mod verdict;
 mod webhooks;
 mod write;
 
-pub use amend::AmendQuery;
+pub use amend::{AmendQuery, DateConfirmation};
 pub use cluster::{ClusterStatus, EdgeReport, Survey};
+pub use column_lists::ColumnLists;
 pub use copies::{LedgerReport, list};
 pub use credentials::{Credentials, ENDORSEMENT_HEADER};
 pub use device_count::DeviceCount;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{JsonKey, JsonRow};
+use crate::{ColumnLists, JsonKey, JsonRow};
 
 /// One or many operations, applied all or not at all. Sending it twice applies it twice: to retry
 /// safely, prepare and commit instead.
@@ -72,6 +72,16 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Its variable and the values that it gives by name, if it gives any.
+    pub fn cells(&mut self) -> Option<(&String, &mut JsonRow)> {
+        match self {
+            Self::Insert { variable, row } | Self::Update { variable, set: row, .. } => {
+                Some((variable, row))
+            }
+            _ => None,
+        }
+    }
+
     /// The name of the variable that it changes.
     pub fn variable(&self) -> &str {
         let (Self::Insert { variable, .. }
@@ -102,6 +112,9 @@ pub struct WriteReply {
     /// A read token: a read that brings it, at any edge, reflects this write. For a counter, that
     /// means at least the total that this edge showed just after it.
     pub token: String,
+    /// How many of its operations count nowhere, since their day has closed and their tally is not exported.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub expired: u64,
 }
 
 /// Operations to check and stamp, without applying them.
@@ -111,6 +124,10 @@ pub struct PrepareRequest {
     /// The operations, in order.
     #[schema(min_items = 1)]
     pub ops: Vec<Operation>,
+    /// For some tables, the names of the columns that their rows give as a list under the empty name.
+    #[serde(default, skip_serializing_if = "ColumnLists::is_empty")]
+    #[schema(value_type = Object)]
+    pub columns: ColumnLists,
     /// A read token. The edge first waits until it holds all that this stands for, as for a read, so
     /// that the write replaces those rows and is not concurrent with them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -156,4 +173,8 @@ impl From<Durability> for driftwood_protocol::Durability {
             Durability::Safe => Self::Safe,
         }
     }
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }

@@ -13,8 +13,8 @@ use rand::seq::IteratorRandom;
 use crate::{
     Error, Profile,
     api::{
-        AmendQuery, Charter, Digests, Doubts, EdgeStatus, ErrorCode, ExportSource, Health, Schema,
-        SealRequest, Testimony, Webhook, WebhookId,
+        AmendQuery, Charter, DateConfirmation, Digests, Doubts, EdgeStatus, ErrorCode,
+        ExportSource, Health, Schema, SealRequest, Testimony, Webhook, WebhookId,
     },
     endpoint::Endpoint,
     tokens::Tokens,
@@ -249,6 +249,11 @@ impl Client {
     /// Needs the role `administrator`.
     pub fn stop_waiting(&mut self) -> Result<(), Error> {
         self.endpoint.post("/v1/stop-waiting", &()).map(|_: Health| ())
+    }
+
+    /// Tells the edge that is asked next that this date has come. Needs the role `administrator`.
+    pub fn confirm_date(&mut self, date: String) -> Result<(), Error> {
+        self.endpoint.post("/v1/confirm-date", &DateConfirmation { date }).map(|_: Health| ())
     }
 
     /// Makes `attempt` at one edge after another. It must be harmless to repeat.

@@ -5,7 +5,8 @@ use std::time::Instant;
 use crate::{
     Client, Error,
     api::{
-        CommitRequest, Durability, ErrorCode, Operation, PrepareReply, PrepareRequest, WriteReply,
+        ColumnLists, CommitRequest, Durability, ErrorCode, Operation, PrepareReply, PrepareRequest,
+        WriteReply,
     },
     client::{EDGES_PER_ROUND, pause},
 };
@@ -31,7 +32,7 @@ impl Client {
             Err(Error::Refused { code: ErrorCode::Invalid, .. })
                 if self.tokens.are_from(&self.endpoint) =>
             {
-                let request = PrepareRequest { ops, token: None };
+                let request = PrepareRequest { ops, ..Default::default() };
                 let PrepareReply { stamp } = self.endpoint.post("/v1/write/prepare", &request)?;
                 self.forget_read_tokens();
                 stamp
@@ -43,7 +44,7 @@ impl Client {
 
     /// Has an edge check and stamp `ops`. Nothing changes until the stamp is [committed](Self::commit).
     pub fn prepare(&mut self, ops: Vec<Operation>) -> Result<String, Error> {
-        let request = PrepareRequest { ops, token: None };
+        let request = PrepareRequest { ops, ..Default::default() };
         let PrepareReply { stamp } = self.retrying(|client| {
             client.tokens.before_write(&client.endpoint)?;
             client.endpoint.post("/v1/write/prepare", &request)
@@ -54,7 +55,16 @@ impl Client {
     /// The same, but only at an edge that has all that this client has read and written. Where
     /// [`Self::prepare`] would make do with an edge that is behind, this fails.
     pub fn prepare_in_order(&mut self, ops: Vec<Operation>) -> Result<String, Error> {
-        let mut request = PrepareRequest { ops, token: None };
+        self.prepare_lists_in_order(ops, ColumnLists::default())
+    }
+
+    /// The same, for operations whose rows may be lists of these `columns`.
+    pub fn prepare_lists_in_order(
+        &mut self,
+        ops: Vec<Operation>,
+        columns: ColumnLists,
+    ) -> Result<String, Error> {
+        let mut request = PrepareRequest { ops, columns, token: None };
         let PrepareReply { stamp } = self.retrying(|client| {
             request.token = client.tokens.for_read(&client.endpoint)?;
             client.endpoint.post("/v1/write/prepare", &request)

@@ -55,6 +55,14 @@ impl Relation {
         self.retention.is_local
     }
 
+    /// The agreed date from which an update of `key` counts nowhere: its day is closed, and no export has it.
+    pub fn expires_on(&self, key: &[Value]) -> Option<Date> {
+        let keep_days =
+            self.retention.keep_days.filter(|_| !self.is_local() && !self.is_exported())?;
+        let [Value::Date(day), ..] = key else { return None };
+        Date::from_days(day.days() + i64::from(keep_days))
+    }
+
     /// Whether it is a tally whose old days close.
     pub fn is_partitioned(&self) -> bool {
         self.retention.keep_days.is_some()

@@ -13,7 +13,9 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use driftwood_client::{
     Client, Error,
-    api::{Durability, ErrorCode, JsonRow, Operation, ReadRequest, RelationKind, Schema},
+    api::{
+        ColumnLists, Durability, ErrorCode, JsonRow, Operation, ReadRequest, RelationKind, Schema,
+    },
 };
 use serde_json::Value as Json;
 
@@ -23,10 +25,12 @@ use crate::{
 };
 
 /// A round up to this size is one write. It holds 5,000 rows and 2 MB of PostgreSQL's, though a changed
-/// key takes two operations, and JSON repeats the columns' names. An edge takes 16 MB.
+/// key takes two operations, and a flag six bytes. An edge takes 16 MB.
 const WHOLE: Size = Size { operations: 10_000, bytes: 15 << 20 };
 /// Nor does such a round have more text than this in its values, with each key twice, and bytes as base64.
 const WHOLE_TEXT_BYTES: usize = 6 << 20;
+/// A row whose columns' names take more than this goes as a list, or they would not fit in a whole round.
+const NAMES_BYTES_MAX: usize = 1 << 10;
 /// A larger round shows in parts anyway, so it is written in these.
 const PART: Size = Size { operations: 5000, bytes: 2 << 20 };
 
@@ -43,6 +47,8 @@ pub struct Writer {
     client: Client,
     /// The names of each table's key columns, for errors.
     keys: HashMap<String, Vec<String>>,
+    /// The columns of the rows that go as lists.
+    columns: ColumnLists,
     next_number: i64,
     batch: Vec<Operation>,
     /// The size of each of those as JSON, and their sum.
@@ -100,6 +106,7 @@ impl Writer {
             progress,
             client,
             keys,
+            columns: ColumnLists::default(),
             next_number,
             batch,
             sizes_bytes,
@@ -135,13 +142,19 @@ impl Writer {
     }
 
     /// Adds to the open batch, and writes parts of that while it is too large.
-    pub fn push(&mut self, operation: Operation) -> Result<()> {
-        let size_bytes = serde_json::to_vec(&operation)?.len();
+    pub fn push(&mut self, mut operation: Operation) -> Result<()> {
         match operation {
             Operation::Delete { .. } => self.progress.deleted += 1,
             _ => self.progress.written += 1,
         }
         self.text_bytes += text_bytes(&operation);
+        if let Some((table, row)) = operation.cells()
+            && row.keys().map(|name| name.len() + r#""":,"#.len()).sum::<usize>() > NAMES_BYTES_MAX
+        {
+            let key = &self.keys[table];
+            self.columns.shorten(&mut operation, key);
+        }
+        let size_bytes = serde_json::to_vec(&operation)?.len();
         if self.text_bytes > WHOLE_TEXT_BYTES {
             self.batch_max = PART;
         }
@@ -178,7 +191,9 @@ impl Writer {
     }
 
     fn write(&mut self, operations: &[Operation], is_large: bool) -> Result<()> {
-        let prepare = |client: &mut Client| Ok(client.prepare_in_order(operations.into()));
+        let columns = self.columns.clone();
+        let prepare =
+            |client: &mut Client| Ok(client.prepare_lists_in_order(operations.into(), columns));
         let stamp = match self.send(is_large, prepare)? {
             Ok(stamp) => stamp,
             // Only the edge knows how long the stamp would be.

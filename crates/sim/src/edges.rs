@@ -212,6 +212,8 @@ impl World {
             self.start(id, clock)?;
         }
         if let Some((date, process)) = self.date_at(id).zip(self.node(id).process.as_mut()) {
+            // So only the majority guards against a wrong clock.
+            process.edge.confirm_date(date);
             process.edge.set_date(date);
         }
         let unix_s = self.now / 1000;

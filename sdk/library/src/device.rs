@@ -37,6 +37,8 @@ pub struct Status {
     pub waiting: u64,
     /// How many writes are refused for good, and not yet discarded.
     pub refused: u64,
+    /// How many writes count nowhere, since their day closed before they were safe, and no export has them.
+    pub expired: u64,
 }
 
 #[uniffi::export]
@@ -152,6 +154,7 @@ impl Device {
             in_doubt,
             waiting,
             refused,
+            expired,
             ..
         } = self.device.status()?;
         Ok(Status {
@@ -163,6 +166,7 @@ impl Device {
             in_doubt,
             waiting,
             refused,
+            expired,
         })
     }
 

@@ -3,6 +3,7 @@
 mod address;
 mod auth;
 pub mod change;
+mod date;
 mod grow;
 mod init;
 mod processes;
@@ -60,6 +61,8 @@ pub enum Command {
     StopWaiting(waiting::StopOptions),
     /// Have a cluster's only edge serve from an empty or old disk.
     Found(waiting::FoundOptions),
+    /// Let the cluster's date catch up, after days in which no edge ran.
+    ConfirmDate(date::Options),
 }
 
 impl Command {
@@ -73,6 +76,7 @@ impl Command {
             Self::Set(setting) => set::run(&setting),
             Self::Restart(options) => restart::run(&options),
             Self::StopWaiting(options) => waiting::stop(&options),
+            Self::ConfirmDate(options) => date::confirm(&options),
             Self::Found(options) => waiting::found(&options),
         }
     }

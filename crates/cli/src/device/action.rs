@@ -208,6 +208,10 @@ fn status(device: &Device) -> Result<Answer> {
             status.waiting, status.refused
         );
     }
+    if status.expired > 0 {
+        text +=
+            &format!("\nExpired: {}. Their day had closed before they were safe.", status.expired);
+    }
     if status.forks > 0 {
         text += "\nThis device was cloned together with its witness, and some writes may be lost.";
     }

@@ -159,7 +159,7 @@ pub fn explain(error: Error) -> anyhow::Error {
 
 /// A write that is only saved still succeeds: a script that tried it again would count it twice.
 fn verdict(reply: &WriteReply, asked: Durability, seat: usize) -> String {
-    match (reply.state, asked) {
+    let state = match (reply.state, asked) {
         (Durability::Safe, _) => format!("Safe, through edge {seat}."),
         (Durability::Saved, Durability::Saved) => format!("Saved at edge {seat}."),
         (Durability::Saved, Durability::Safe) => {
@@ -167,6 +167,10 @@ fn verdict(reply: &WriteReply, asked: Durability, seat: usize) -> String {
                 "Saved at edge {seat}, but not yet safe: no second edge has confirmed it. It will be passed on."
             )
         }
+    };
+    match reply.expired {
+        0 => state,
+        count => format!("{state} Expired: {count}. Their day has closed, so they count nowhere."),
     }
 }
 

@@ -21,7 +21,7 @@ use super::{
     body::{self, SMALL_BYTES},
 };
 use crate::{
-    api::{AmendQuery, ErrorCode, Health},
+    api::{AmendQuery, DateConfirmation, ErrorCode, Health},
     cluster::{ClusterError, Credentials, ENDORSEMENT_HEADER},
     failure::Failure,
 };
@@ -167,6 +167,26 @@ pub(super) async fn stop_waiting(
     require_administrator(&caller)?;
     service.inbox.request(Request::StopWaiting).await?;
     tracing::info!(by = caller.subject(), "told to stop waiting");
+    Ok(Json(Health { ok: true }))
+}
+
+/// Let the agreed date leap to this one, if most edges' clocks give it
+///
+/// Needs the role `administrator`. The date rises by itself only a day at a time, since closing days is final.
+#[utoipa::path(
+    post, path = "/v1/confirm-date", tag = "operate", request_body = DateConfirmation,
+    responses((status = OK, description = "The edge has taken it", body = Health)),
+)]
+pub(super) async fn confirm_date(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Json<Health>, Failure> {
+    require_administrator(&caller)?;
+    let (DateConfirmation { date }, _charge) = service.receive_json(body, SMALL_BYTES).await?;
+    let date = date.parse().map_err(|_| Failure::invalid("give the date as YYYY-MM-DD"))?;
+    service.inbox.request(Request::ConfirmDate(date)).await?;
+    tracing::info!(by = caller.subject(), %date, "told that a date has come");
     Ok(Json(Health { ok: true }))
 }
 

@@ -1,8 +1,10 @@
 //! Writes: from JSON to the core's terms. The core checks the rights and the limits.
 
+use std::sync::OnceLock;
+
 use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_flow::{
-    Definition, Edit, Relation, RelationId, TallyKind, TallyOp, TallyOpError, Value,
+    Date, Definition, Edit, Key, Relation, RelationId, TallyKind, TallyOp, TallyOpError, Value,
 };
 use driftwood_protocol::{Caller, Durability, Refusal, Request, Response, Stamp, Write};
 use serde::{Deserialize, de::IgnoredAny};
@@ -11,7 +13,7 @@ use serde_json::value::RawValue;
 use super::{Pinned, Shared, body::parse_json, write_room::VALUES_MAX};
 use crate::{
     api::{
-        CommitRequest, ErrorCode, Operation, PrepareReply, PrepareRequest, WriteReply,
+        ColumnLists, CommitRequest, ErrorCode, Operation, PrepareReply, PrepareRequest, WriteReply,
         WriteRequest, columns_from_json, row_from_json, whole_key_from_json,
     },
     failure::Failure,
@@ -39,8 +41,10 @@ struct UnparsedWrite<'a> {
 /// The same for a [`PrepareRequest`].
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a write")]
-struct UnparsedPrepare<Op> {
+struct UnparsedPrepare<Op, Columns> {
     ops: Vec<Op>,
+    #[serde(default)]
+    columns: Columns,
     token: Option<String>,
 }
 
@@ -59,8 +63,13 @@ pub(super) async fn write(
     let body = service.receive(body, service.write_limit_bytes(&caller)).await?;
     service.take_room(&caller, &body).await?;
     let UnparsedWrite { ops, wait } = parse_json(&body)?;
-    let request = |writes| Request::Write(caller.clone(), writes, wait.into());
-    service.written(service.ask_to_write(&caller, &ops, request).await?)
+    let dated = OnceLock::new();
+    let request = |writes: Vec<_>| {
+        dated.get_or_init(|| service.perishable(writes.iter().filter_map(Write::place)));
+        Request::Write(caller.clone(), writes, wait.into())
+    };
+    let response = service.ask_to_write(&caller, &ops, &ColumnLists::default(), request).await?;
+    service.written(response, &dated.into_inner().unwrap_or_default())
 }
 
 /// Stamp a write, so that it is safe to retry
@@ -76,12 +85,13 @@ pub(super) async fn prepare(
     body: Body,
 ) -> Result<Json<PrepareReply>, Failure> {
     let body = service.receive(body, service.write_limit_bytes(&caller)).await?;
-    let UnparsedPrepare::<IgnoredAny> { token, .. } = parse_json(&body)?;
+    let UnparsedPrepare::<IgnoredAny, IgnoredAny> { token, .. } = parse_json(&body)?;
     service.reach(token).await?;
     service.take_room(&caller, &body).await?;
-    let UnparsedPrepare::<&RawValue> { ops, .. } = parse_json(&body)?;
+    let UnparsedPrepare::<&RawValue, _> { ops, columns, .. } = parse_json(&body)?;
     let request = |writes| Request::Prepare(caller.clone(), writes);
-    let Response::Prepared(stamp) = service.ask_to_write(&caller, &ops, request).await? else {
+    let Response::Prepared(stamp) = service.ask_to_write(&caller, &ops, &columns, request).await?
+    else {
         unreachable!("preparing is answered by Prepared");
     };
     let stamp = service.keyring.keys().cipher.stamp(&caller, &stamp);
@@ -110,6 +120,8 @@ pub(super) async fn commit(
     let earlier = service.reach(token).await?;
     service.take_room(&caller, &body).await?;
     let stamp = Stamp::decode(&stamp).map_err(Refusal::from)?;
+    let updates = stamp.updates();
+    let dated = service.perishable(updates.iter().map(|it| (it.cell.tally, &it.cell.key)));
     let request = Request::Commit(earlier.iter().fold(stamp, Stamp::after), wait.into());
     let response = match (service.inbox.request(request).await?, earlier) {
         (Response::Written(Durability::Safe, own), Some(earlier)) => {
@@ -119,7 +131,7 @@ pub(super) async fn commit(
         }
         (response, _) => response,
     };
-    service.written(response)
+    service.written(response, &dated)
 }
 
 impl Pinned {
@@ -127,11 +139,12 @@ impl Pinned {
         &self,
         caller: &Caller,
         ops: &[&RawValue],
+        columns: &ColumnLists,
         request: impl Fn(Vec<Write>) -> Request,
     ) -> Result<Response, Failure> {
         let request = &request;
         let attempt = |service: Self| async move {
-            let request = request(service.writes(caller, ops)?).into();
+            let request = request(service.writes(caller, ops, columns)?).into();
             service.inbox.request(Request::Under(service.app.digest(), request)).await
         };
         self.clone().until_current(attempt).await
@@ -160,13 +173,20 @@ impl Pinned {
         })
     }
 
-    fn written(&self, response: Response) -> Result<Json<WriteReply>, Failure> {
+    /// For each of these keys that can expire, the agreed date on which it does.
+    fn perishable<'a>(&self, keys: impl Iterator<Item = (RelationId, &'a Key)>) -> Vec<Date> {
+        keys.filter_map(|(tally, key)| self.app.get(tally)?.expires_on(key)).collect()
+    }
+
+    fn written(&self, response: Response, expiries: &[Date]) -> Result<Json<WriteReply>, Failure> {
+        let agreed = self.charter.borrow().date;
         let Response::Written(state, token) = response else {
             unreachable!("a write is answered by Written");
         };
         Ok(Json(WriteReply {
             state: state.into(),
             token: self.keyring.keys().cipher.read_token(&token),
+            expired: expiries.iter().filter(|&&date| Some(date) <= agreed).count() as u64,
         }))
     }
 
@@ -179,13 +199,21 @@ impl Pinned {
         BULK_BYTES.min(3 * self.write_limit_bytes(caller))
     }
 
-    fn writes(&self, caller: &Caller, ops: &[&RawValue]) -> Result<Vec<Write>, Failure> {
+    fn writes(
+        &self,
+        caller: &Caller,
+        ops: &[&RawValue],
+        columns: &ColumnLists,
+    ) -> Result<Vec<Write>, Failure> {
         if ops.is_empty() {
             return Err(Failure::invalid("`ops` is empty; give at least one operation"));
         }
         let (mut values, mut bytes) = (0, 0);
         let convert = |(index, op): (usize, &&RawValue)| {
-            let write = parse_json(op.get().as_bytes()).and_then(|op| self.write(caller, &op));
+            let write = parse_json(op.get().as_bytes()).and_then(|mut op| {
+                columns.expand(&mut op).map_err(Failure::invalid)?;
+                self.write(caller, &op)
+            });
             let write = write.map_err(|mut failure| {
                 failure.detail.message.insert_str(0, &format!("ops[{index}]: "));
                 failure
@@ -193,6 +221,9 @@ impl Pinned {
             if let Write::Table(Edit::Insert { row, .. }) = &write {
                 values += row.len();
                 bytes += row.iter().map(text_bytes).sum::<usize>();
+            }
+            if let Write::Table(Edit::Update { columns, .. }) = &write {
+                values += columns.len();
             }
             if bytes > TEXT_BYTES_MAX {
                 let message = format!(
@@ -204,7 +235,7 @@ impl Pinned {
             }
             if values > VALUES_MAX {
                 let message = format!(
-                    "one write may insert {VALUES_MAX} values, counting the columns that it leaves \
+                    "one write may have {VALUES_MAX} values, counting the columns that it leaves \
                      out; send it in smaller parts"
                 );
                 return Err(Failure::new(ErrorCode::TooLarge, message));

@@ -205,6 +205,7 @@ impl Device {
         if let Some(edges_s) = reply.unix_s {
             self.clock.note_sync(disk, edges_s, told);
         }
+        self.expire_unsafe(disk, known, told);
         self.follow_calendar(disk, Some(told));
     }
 

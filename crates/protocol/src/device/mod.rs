@@ -15,6 +15,7 @@ mod carried;
 mod claims;
 mod days;
 mod error;
+mod expired;
 mod gaps;
 mod grants;
 mod homing;

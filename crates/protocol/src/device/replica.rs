@@ -35,6 +35,8 @@ pub struct Device {
     pub(super) subscriptions: Subscriptions,
     pub(super) losses: Losses,
     pub(super) clock: Clock,
+    /// As [`Status::expired`].
+    pub(super) expired: u64,
     pub(super) unreflected: UnreflectedLedgers,
     pub(super) tokens: SavedTokens,
     /// The next sync offers every waiting write, since the token or the SQL file may have changed.
@@ -111,6 +113,7 @@ impl Device {
             subscriptions,
             losses: Losses::load(disk)?,
             clock: Clock::load(disk)?,
+            expired: super::expired::load(disk)?,
             unreflected: UnreflectedLedgers::load(disk)?,
             recalled,
             entropy: start.entropy,
@@ -206,6 +209,7 @@ impl Device {
             let writes = Writes::of_call(updates).ok_or_else(too_large)?;
             let saved = self.record.outbox.saved;
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
+            self.count_expired(disk, &writes.updates, None, self.holder().calendar().agreed);
             self.tokens.note_write(disk, &self.app, &self.identity, saved);
             if grants.keys().any(|&tally| self.is_unread(tally)) {
                 self.note_unread_write(disk, saved);
@@ -370,6 +374,7 @@ impl Device {
             in_doubt: outbox.in_doubt(),
             waiting: outbox.gaps().waiting().len(),
             refused: outbox.refused(),
+            expired: self.expired,
             last_sync_ms: *last_sync_ms,
             home: homing.home,
             writers: outbox.writers,

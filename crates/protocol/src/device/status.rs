@@ -39,6 +39,9 @@ pub struct Status {
     pub waiting: u64,
     /// How many of them are [refused](Stage::Refused), and not yet discarded.
     pub refused: u64,
+    /// How many were not yet safe when their day closed, in a tally that is not exported. They count nowhere,
+    /// though they are handed over as ever.
+    pub expired: u64,
     /// When a sync last ended with the writes safe or in doubt, and the views current, by the caller's clock.
     pub last_sync_ms: Option<u64>,
     /// The ledger that counts the next write.

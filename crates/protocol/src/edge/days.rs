@@ -5,7 +5,8 @@
 //! That date is part of the era, so no edge takes totals that lack a day before it has closed that day.
 //! It is only a lower bound. So it overrules a device's clock only while a majority votes for that very date.
 //!
-//! Invariant: the charter's date is one that most clocks had reached within the same few seconds.
+//! Invariant: the charter's date is one that most clocks had reached within the same few seconds. It skips no
+//! day that no edge has seen pass, but on an operator's word.
 //! Cost: a few bits for each edge in each hello, and a pass over the totals once a day.
 
 use std::collections::BTreeMap;
@@ -23,6 +24,8 @@ const VOTE_LIFE_S: u8 = 20;
 #[derive(Default)]
 pub(super) struct Clocks {
     own: Option<Date>,
+    /// The latest date that its clock has come to a day at a time, or that an operator has confirmed.
+    credible: Option<Date>,
     votes: BTreeMap<EdgeId, Vote>,
 }
 
@@ -84,7 +87,12 @@ impl Clocks {
         let mut dates = Vec::from_iter(dates);
         // An edge that has not voted sorts first, so it counts against, whether it is in reach or not.
         dates.sort_unstable();
-        dates.iter().nth_back(dates.len() / 2)?.filter(|&date| Some(date) > charter.date)
+        let date =
+            dates.iter().nth_back(dates.len() / 2)?.filter(|&date| Some(date) > charter.date)?;
+        (charter.date.is_none()
+            || is_within_a_day(date, charter.date)
+            || Some(date) <= self.credible)
+            .then_some(date)
     }
 
     /// Whether its own clock gives the charter's date, and so do those of a majority of all the edges.
@@ -97,17 +105,29 @@ impl Clocks {
     }
 }
 
+fn is_within_a_day(date: Date, of: Option<Date>) -> bool {
+    of.is_some_and(|of| date.days() <= of.days() + 1)
+}
+
 impl Edge {
     /// Tells it the date in UTC, by its machine's clock. Its own readers get that for `CURRENT_DATE`,
     /// unless the cluster has agreed on a later one.
     pub fn set_date(&mut self, today: Date) {
         self.clocks.own = Some(today);
+        if is_within_a_day(today, self.clocks.credible.max(self.charter().date)) {
+            self.confirm_date(today);
+        }
         self.show_date();
+    }
+
+    /// Takes it as known that `date` has come. The agreed date goes there once most clocks give it.
+    pub fn confirm_date(&mut self, date: Date) {
+        self.clocks.credible = self.clocks.credible.max(Some(date));
     }
 
     /// Whether a majority of all the edges have just voted for an earlier date than its own clock gives.
     pub fn is_date_outvoted(&self) -> bool {
-        let (Clocks { own, votes }, layout) = (&self.clocks, &self.charter().layout);
+        let (Clocks { own, votes, .. }, layout) = (&self.clocks, &self.charter().layout);
         let is_earlier = |edge: &EdgeId| votes.get(edge).is_some_and(|it| Some(it.date) < *own);
         *own > self.charter().date
             && 2 * layout.edges().filter(is_earlier).count() > layout.edges().count()

@@ -269,6 +269,10 @@ impl Edge {
             Request::Amend(charter) => Some(self.take_amendment(charter, now, disk)),
             &Request::Seal { ledger, anyway } => Some(self.seal(ledger, anyway, now, disk)),
             Request::Drain(request) => Some(Ok(Response::Drained(self.drain(request, now, disk)))),
+            &Request::ConfirmDate(date) => {
+                self.confirm_date(date);
+                Some(Ok(Response::Amended(self.testify().into())))
+            }
             Request::StopWaiting => Some(self.stop_waiting(disk)),
             _ => self.is_retired().then_some(Err(Refusal::Departed)),
         };

@@ -72,6 +72,9 @@ pub enum Request {
     /// Ends catching up without the edges that it waits for. The shell must know that an
     /// administrator asks. Answered by [`Response::Amended`].
     StopWaiting,
+    /// Lets the agreed date leap as far as this, if most clocks give it. The shell must know that an
+    /// administrator asks. Answered by [`Response::Amended`].
+    ConfirmDate(driftwood_flow::Date),
     /// Merges a charter into the edge's. The shell must know that the caller is an administrator.
     /// Answered by [`Response::Amended`].
     Amend(Box<Charter>),
@@ -97,6 +100,16 @@ pub enum Write {
     Table(Edit),
     /// To a key of a tally.
     Tally(RelationId, Key, TallyOp),
+}
+
+impl Write {
+    /// Its tally and key, if it is to a tally.
+    pub fn place(&self) -> Option<(RelationId, &Key)> {
+        match self {
+            Self::Table(_) => None,
+            Self::Tally(tally, key, _) => Some((*tally, key)),
+        }
+    }
 }
 
 /// How far a write has come, or how far it should come before the reply.
@@ -164,6 +177,11 @@ impl Stamp {
     #[must_use]
     pub fn after(self, token: &ReadToken) -> Self {
         Self { order: Order::after(token), ..self }
+    }
+
+    /// What it does to tallies.
+    pub fn updates(&self) -> Vec<crate::Update> {
+        self.batch.iter().flat_map(|batch| batch.updates()).flat_map(|it| it.unpack()).collect()
     }
 
     /// The stamp as bytes, whose length depends neither on totals nor on the lengths in a set.

@@ -39,7 +39,13 @@ fn cluster(size: u16) -> Cluster {
     cluster
 }
 
+/// With an operator's word, so that only the majority guards against a wrong clock.
 fn set_clocks(cluster: &mut Cluster, seats: impl IntoIterator<Item = u16>, day: i64) {
+    (0..cluster.size()).for_each(|seat| cluster.edge_mut(seat).confirm_date(date(day)));
+    jump_clocks(cluster, seats, day);
+}
+
+fn jump_clocks(cluster: &mut Cluster, seats: impl IntoIterator<Item = u16>, day: i64) {
     seats.into_iter().for_each(|seat| cluster.edge_mut(seat).set_date(date(day)));
     cluster.run(30_000);
 }
@@ -277,20 +283,50 @@ fn known_issue_a_stolen_edge_closes_days() {
 }
 
 #[test]
-#[should_panic(expected = "a jump of the clocks has closed open days")]
-fn known_issue_most_clocks_jump_a_year_and_close_days() {
+fn clocks_that_jump_close_no_day_until_an_operator_confirms_the_date() {
     let mut cluster = cluster(3);
-    set_clocks(&mut cluster, 0..2, 400);
-    assert_eq!(agreed(&cluster), [0; 3], "a jump of the clocks has closed open days");
+    for day in [400, 2, 0, 3] {
+        jump_clocks(&mut cluster, 0..3, day);
+        cluster.restart(1);
+        assert_eq!(agreed(&cluster), [0; 3], "a jump of the clocks has closed open days");
+    }
+    cluster.wipe_with(2, APP.clone());
+    jump_clocks(&mut cluster, 0..3, 3);
+    for (confirmed, due) in [(2, 0), (400, 3)] {
+        cluster.try_ask(0, Request::ConfirmDate(date(confirmed))).unwrap();
+        cluster.run(10_000);
+        assert_eq!(agreed(&cluster), [due; 3]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "a discarded write is called safe")]
-fn known_issue_a_write_to_a_closed_day_that_is_never_exported_is_called_safe() {
+fn an_edge_that_has_seen_the_days_pass_needs_no_operator() {
+    let mut cluster = cluster(2);
+    cluster.cut_off.insert(1);
+    (1..=3).for_each(|day| jump_clocks(&mut cluster, [0], day));
+    assert_eq!(agreed(&cluster), [0; 2]);
+    cluster.cut_off.clear();
+    jump_clocks(&mut cluster, [1], 3);
+    assert_eq!(agreed(&cluster), [3; 2]);
+}
+
+#[test]
+fn each_write_that_comes_after_its_day_has_closed_is_reported_once() {
     let (mut cluster, mut phone) = (cluster(3), phone());
-    write(&mut phone, "spend", key(0, "ann"), TallyOp::Add(5));
+    write(&mut phone, "spend", key(0, "in time"), TallyOp::Add(5));
+    phone.drain(&mut cluster, 0);
+    [0, 0, 1, 2]
+        .into_iter()
+        .for_each(|day| write(&mut phone, "spend", key(day, "ann"), TallyOp::Add(5)));
+    write(&mut phone, "asked", Key::new([date(0).into()]), TallyOp::Insert);
     set_clocks(&mut cluster, 0..3, 2);
-    let is_safe = phone.sync(&mut cluster, 0).safe;
+    phone.drain(&mut cluster, 0);
     assert_eq!(cluster.edge(0).replica().level(id("spend"), &key(0, "ann")).up, 0);
-    assert!(!is_safe, "a discarded write is called safe");
+    assert_eq!(phone.device.status().expired, 2);
+
+    write(&mut phone, "visits", key(0, "ann"), TallyOp::Insert);
+    set_clocks(&mut cluster, 0..3, 3);
+    phone.update(APP.clone());
+    phone.drain(&mut cluster, 0);
+    assert_eq!(phone.device.status().expired, 3);
 }

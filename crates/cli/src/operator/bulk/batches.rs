@@ -116,7 +116,8 @@ pub(super) fn write(
         }
         (written, lines_done) = (written + line_count, last_line);
         *noted = Some(lines_done);
-        last = Some(WriteReply { state: wait, ..reply });
+        let expired = reply.expired + last.map_or(0, |it: WriteReply| it.expired);
+        last = Some(WriteReply { state: wait, expired, ..reply });
         progress.set_message(format!("{} written", counted(written, "line")));
     }
     // The last batch's token would let a read pass that lacks the others. No edge takes an empty one.

@@ -309,6 +309,7 @@ impl Open {
                 Ok(Open::Settled(doubts.map(Response::Doubts)))
             }
             Request::Amend(_)
+            | Request::ConfirmDate(_)
             | Request::Drain(_)
             | Request::Seal { .. }
             | Request::StopWaiting
