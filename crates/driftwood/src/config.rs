@@ -1,9 +1,9 @@
 //! What a device is told when it opens.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use crate::{App, Clock, StoreOptions};
+use crate::{App, Clock, Retry, StoreOptions};
 
 /// What a [`Device`](crate::Device) needs besides its folder. Start from [`Config::new`].
 #[derive(Clone)]
@@ -40,24 +40,6 @@ pub struct Config {
     pub on_change: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
-/// How a sync deals with edges that fail. Every wait is jittered, so devices do not act in step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Retry {
-    /// How long an edge may say nothing before another is tried, at first. It grows by half after each
-    /// attempt that timed out, up to 30 s, and shrinks again on a quick link. Uploads are given more.
-    /// A sync's first connection is given half of this less, if there is another edge to try.
-    pub silence: Duration,
-    /// The wait after the first failure of a sync. It doubles with each one that got no further.
-    pub backoff_first: Duration,
-    /// The longest wait between two attempts of a sync.
-    pub backoff_max: Duration,
-    /// A sync starts no new attempt once it has gone this long without getting further in a large
-    /// upload or download. Zero makes a single attempt.
-    pub patience: Duration,
-    /// In the background, the interval doubles after each failed sync, up to this.
-    pub offline_interval_max: Duration,
-}
-
 impl Config {
     /// The defaults, for this application, cluster and token.
     pub fn new(
@@ -79,18 +61,6 @@ impl Config {
             retry: Retry::default(),
             clock: Arc::new(SystemTime::now),
             on_change: None,
-        }
-    }
-}
-
-impl Default for Retry {
-    fn default() -> Self {
-        Self {
-            silence: Duration::from_secs(2),
-            backoff_first: Duration::from_millis(100),
-            backoff_max: Duration::from_secs(5),
-            patience: Duration::from_secs(30),
-            offline_interval_max: Duration::from_secs(5 * 60),
         }
     }
 }

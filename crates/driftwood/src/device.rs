@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, TryLockError, Weak};
 use std::time::{Duration, Instant};
 
+use driftwood_device::{Token, only_device_role, read};
 use driftwood_flow::RelationId;
 use driftwood_protocol::Storage;
 use driftwood_protocol::device::{Device as Core, DeviceError};
@@ -14,7 +15,6 @@ use driftwood_store::Term;
 
 use crate::state::{Commit, Folder, State};
 use crate::sync::Network;
-use crate::token::{Token, only_device_role};
 use crate::{App, Config, Date, Error, Stage, Status, WriteId};
 
 /// A replica in a folder.
@@ -205,7 +205,7 @@ impl Device {
     }
 
     pub(crate) fn relation(&self, name: &str) -> Result<RelationId, Error> {
-        self.app().find(name).ok_or_else(|| Error::UnknownName(name.into()))
+        read::relation(self.app(), name)
     }
 
     pub(crate) fn network(&self) -> &Network {

@@ -30,18 +30,18 @@ mod allocator;
 mod config;
 mod days;
 mod device;
-mod error;
 mod listener;
 mod read;
 mod state;
 mod sync;
-mod token;
 mod write;
 
 pub use allocator::Allocator;
-pub use config::{Config, Retry};
+pub use config::Config;
 pub use days::Clock;
 pub use device::Device;
+pub use driftwood_device::sync::{Retry, SyncProgress, SyncReport};
+pub use driftwood_device::{ErrorKind, Event};
 pub use driftwood_flow::{
     self as flow, App, Changes, Date, Key, Numeric, Row, Rows, TallyOp, Timestamp, Uuid, Value,
 };
@@ -49,7 +49,9 @@ pub use driftwood_lattice as lattice;
 pub use driftwood_protocol::device::{DeviceError, Holdup, Stage, Status, Undelivered, WriteId};
 pub use driftwood_protocol::{LedgerId, OpenError};
 pub use driftwood_store::{Options as StoreOptions, StoreError};
-pub use error::Error;
-pub use listener::{Event, Listener};
-pub use sync::{BackgroundSync, SyncProgress, SyncReport};
+pub use listener::Listener;
+pub use sync::BackgroundSync;
 pub use write::Write;
+
+/// Why a call to a [`Device`] failed. No failure costs a write that was saved.
+pub type Error = driftwood_device::Error<StoreError>;

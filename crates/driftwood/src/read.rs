@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use crate::state::{Commit, State};
-use crate::{Device, DeviceError, Error, Key, Row, Rows, Value};
+use driftwood_device::read;
 
-/// A product is held as its sides, so its rows may be far more than there is memory for.
-pub(crate) const PRODUCT_ROWS_MAX: usize = 1_000_000;
+use crate::state::{Commit, State};
+use crate::{Device, Error, Key, Row, Rows, Value};
 
 impl Device {
     /// Every row of the variable or view `name`, in order.
@@ -32,24 +31,14 @@ impl Device {
         after: Option<&[Value]>,
         limit: usize,
     ) -> Result<Vec<Row>, Error> {
-        let relation = &self.app()[self.relation(name)?];
-        let place = after.unwrap_or(key);
-        if !relation.could_start_with(place) || !place.starts_with(key) {
-            return Err(Error::WrongPlace(name.into()));
-        }
-        let mut state = self.state();
-        let rows = self.held_under(&mut state, name, key)?;
-        match after {
-            Some(row) => collect(name, &rows, rows.after_with_prefix(row, key).take(limit)),
-            None => collect(name, &rows, rows.with_prefix(key).take(limit)),
-        }
+        read::select(self.state().core()?, name, key, after, limit)
     }
 
     /// Lends the rows of `name` to `reader`, to count or search without a copy.
     ///
     /// Writes wait for `reader`, so it should be brief, and it must not call the device.
     pub fn read<T>(&self, name: &str, reader: impl FnOnce(Rows) -> T) -> Result<T, Error> {
-        Ok(reader(self.held(&mut self.state(), name)?))
+        Ok(reader(read::held(self.state().core()?, name, &[])?))
     }
 
     /// What this device knows of one key of a tally, subscribed or not: its own writes, on top of
@@ -57,19 +46,9 @@ impl Device {
     /// [reset](crate::Event::Reset). If the role may read neither the tally nor a view of it, no
     /// edge tells anything, and this is only what the device has written since its last reset.
     pub fn value(&self, tally: &str, key: impl Into<Key>) -> Result<Value, Error> {
-        let id = self.relation(tally)?;
-        DeviceError::unless_live(&self.app()[id])?;
-        let kind =
-            self.app()[id].tally_kind().ok_or_else(|| DeviceError::NotATally(tally.into()))?;
-        let key = key.into();
-        if !self.app()[id].accepts_key(&key) {
-            return Err(DeviceError::WrongKey(tally.into()).into());
-        }
-        let mut state = self.state();
+        let (key, mut state) = (key.into(), self.state());
         let core = state.core()?;
-        if core.holder().has_closed(id, &key) {
-            return Err(DeviceError::DayClosed(tally.into()).into());
-        }
+        let (id, kind) = read::tally(core, tally, &key)?;
         Ok(kind.value(match core.level_in_memory(id, &key) {
             Some(level) => level,
             None => state
@@ -97,35 +76,8 @@ impl Device {
         timeout: Duration,
         mut condition: impl FnMut(Rows) -> bool,
     ) -> Result<bool, Error> {
-        let holds = |state: &mut State| Ok(condition(self.held(state, name)?).then_some(()));
+        let holds =
+            |state: &mut State| Ok(condition(read::held(state.core()?, name, &[])?).then_some(()));
         Ok(self.wait(timeout, holds)?.is_some())
     }
-
-    pub(crate) fn held<'a>(&self, state: &'a mut State, name: &str) -> Result<Rows<'a>, Error> {
-        self.held_under(state, name, &[])
-    }
-
-    /// All the rows, for a read of those that start with `key`.
-    fn held_under<'a>(
-        &self,
-        state: &'a mut State,
-        name: &str,
-        key: &[Value],
-    ) -> Result<Rows<'a>, Error> {
-        let relation = self.relation(name)?;
-        DeviceError::unless_live(&self.app()[relation])?;
-        let holder = state.core()?.holder();
-        if holder.has_closed(relation, key) {
-            return Err(DeviceError::DayClosed(name.into()).into());
-        }
-        let rows = holder.read(relation).ok_or_else(|| Error::NotHeld(name.into()))?;
-        holder.withheld(relation).map_or(Ok(rows), |why| Err(why.into()))
-    }
-}
-
-/// Copies `some` of `all`, the rows of `name`, unless that is too many of a product.
-fn collect(name: &str, all: &Rows, some: impl Iterator<Item = Row>) -> Result<Vec<Row>, Error> {
-    let rows_max = if all.is_product() { PRODUCT_ROWS_MAX } else { usize::MAX };
-    let rows = Vec::from_iter(some.take(rows_max.saturating_add(1)));
-    if rows.len() > rows_max { Err(Error::TooManyRows(name.into())) } else { Ok(rows) }
 }

@@ -8,6 +8,7 @@ use std::mem::take;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use driftwood_device::{Queues, Token};
 use driftwood_flow::RelationId;
 use driftwood_protocol::Storage;
 use driftwood_protocol::device::{Device as Core, DeviceError, Strays};
@@ -15,8 +16,6 @@ use driftwood_store::{Held, SpareFile, Store, Term, Wreck};
 
 use crate::days::{self, Clock};
 use crate::device::WeakDevice;
-use crate::listener::Queues;
-use crate::token::Token;
 use crate::{App, Error, OpenError, StoreError, StoreOptions};
 
 /// A device holds its views in memory, so a larger page cache would only hold them twice.
@@ -85,6 +84,15 @@ impl State {
     pub(crate) fn core(&mut self) -> Result<&mut Core, Error> {
         let core = self.take_core()?;
         Ok(self.core.insert(core))
+    }
+
+    /// The same, with the listeners' queues.
+    pub(crate) fn with_queues<T>(
+        &mut self,
+        call: impl FnOnce(&mut Queues, &mut Core) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let core = self.take_core()?;
+        call(&mut self.queues, self.core.insert(core))
     }
 
     /// Makes `call`, commits, and only then tells the listeners.

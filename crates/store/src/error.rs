@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use driftwood_device::{DiskError, ErrorKind};
 use driftwood_protocol::STORAGE_VERSION;
 use rusqlite::ErrorCode;
 
@@ -66,6 +67,22 @@ impl StoreError {
         move |cause| match cause.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
             _ => Self::Io { path: path.into(), cause },
+        }
+    }
+}
+
+impl DiskError for StoreError {
+    fn full() -> Self {
+        Self::Full
+    }
+
+    fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Full => ErrorKind::DiskFull,
+            Self::Locked(_) => ErrorKind::Locked,
+            Self::Newer { .. } => ErrorKind::NewerFolder,
+            Self::WitnessInFolder(_) => ErrorKind::Invalid,
+            _ => ErrorKind::Storage,
         }
     }
 }

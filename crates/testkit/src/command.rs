@@ -9,10 +9,11 @@ use std::{
 };
 
 /// The crates that the command is made of.
-const CRATES: [&str; 11] = [
+const CRATES: [&str; 12] = [
     "lattice",
     "flow",
     "protocol",
+    "device",
     "store",
     "driftwood",
     "api",

@@ -1,6 +1,6 @@
 //! Failures, sorted by what the application should do about them.
 
-use driftwood::{DeviceError, Error, OpenError, StoreError};
+use driftwood::{Error, ErrorKind};
 
 pub(crate) type Result<T> = std::result::Result<T, DriftwoodError>;
 
@@ -48,27 +48,19 @@ pub enum DriftwoodError {
 
 impl From<Error> for DriftwoodError {
     fn from(error: Error) -> Self {
-        let kind = match &error {
-            Error::Device(
-                DeviceError::MayNotRead(_)
-                | DeviceError::MayNotWrite(_)
-                | DeviceError::AgainstPolicy(_),
-            ) => Self::Forbidden,
-            Error::Device(DeviceError::OverLimit(_)) => Self::OverLimit,
-            Error::Store(StoreError::Full) => Self::DiskFull,
-            Error::Store(StoreError::Locked(_)) => Self::Locked,
-            Error::Store(StoreError::Newer { .. }) => Self::NewerFolder,
-            Error::Store(StoreError::WitnessInFolder(_)) => Self::Invalid,
-            Error::Store(_)
-            | Error::WritesLost
-            | Error::Open(OpenError::Damaged(_))
-            | Error::Device(DeviceError::Disk(OpenError::Damaged(_))) => Self::Storage,
-            Error::Unauthorized { .. } => Self::Unauthorized,
-            Error::Refused { .. } => Self::Refused,
-            Error::Unavailable { .. } | Error::Withheld(_) => Self::Unavailable,
-            Error::Closed | Error::Forked => Self::Closed,
-            Error::Panicked => Self::Internal,
-            _ => Self::Invalid,
+        let kind = match error.kind() {
+            ErrorKind::Invalid => Self::Invalid,
+            ErrorKind::Forbidden => Self::Forbidden,
+            ErrorKind::OverLimit => Self::OverLimit,
+            ErrorKind::DiskFull => Self::DiskFull,
+            ErrorKind::Locked => Self::Locked,
+            ErrorKind::Storage => Self::Storage,
+            ErrorKind::Unauthorized => Self::Unauthorized,
+            ErrorKind::Refused => Self::Refused,
+            ErrorKind::Unavailable => Self::Unavailable,
+            ErrorKind::Closed => Self::Closed,
+            ErrorKind::NewerFolder => Self::NewerFolder,
+            ErrorKind::Internal => Self::Internal,
         };
         kind(error.to_string())
     }

@@ -6,8 +6,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use driftwood_dial::Backoff;
-
 use super::signal::{Call, Signal};
 use crate::{Device, Error, SyncReport};
 
@@ -48,22 +46,18 @@ impl Device {
         let (handle, syncs_begun) = (signal.clone(), Arc::new(AtomicU64::new(0)));
         let begun = syncs_begun.clone();
         let thread = thread::spawn(move || {
-            let fresh = || Backoff::new(interval, device.network().retry.offline_interval_max);
-            let mut backoff = fresh();
+            let mut schedule = device.network().memory.schedule(interval);
             loop {
                 begun.fetch_add(1, Ordering::SeqCst);
                 let outcome = device.sync_until_stopped(&signal, &mut |_| {});
                 if signal.is_stopped() || matches!(outcome, Err(Error::Closed | Error::Forked)) {
                     return;
                 }
-                // An edge that answers still takes writes and serves views, even if it is cut off.
-                if outcome.is_ok() {
-                    backoff = fresh();
-                }
+                let wait = schedule.next_wait(outcome.is_ok());
                 if catch_unwind(AssertUnwindSafe(|| on_sync(outcome))).is_err() {
                     tracing::error!("the application panicked when it was told of a sync");
                 }
-                if !signal.sleep(backoff.next_wait(), Call::Wake) {
+                if !signal.sleep(wait, Call::Wake) {
                     return;
                 }
             }

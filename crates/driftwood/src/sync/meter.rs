@@ -4,13 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use driftwood_device::sync::{SLOW_LINK_BYTES_PER_S, Traffic, Waits};
 use ureq::Error;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, Either, NextTimeout, Transport,
 };
-
-/// A request sits in the socket's buffer long after it was "sent". Allow it the least rate that an edge takes.
-pub(super) const SLOW_LINK_BYTES_PER_S: f64 = 2_000.0;
 
 /// The bytes of one sync, on all its connections. Clones share the counts.
 #[derive(Clone, Debug, Default)]
@@ -33,12 +31,8 @@ pub(super) struct Metered<T> {
 }
 
 impl Meter {
-    pub(super) fn bytes_up(&self) -> u64 {
-        self.up.load(Relaxed)
-    }
-
-    pub(super) fn bytes_down(&self) -> u64 {
-        self.down.load(Relaxed)
+    pub(super) fn traffic(&self) -> Traffic {
+        Traffic { bytes_up: self.up.load(Relaxed), bytes_down: self.down.load(Relaxed) }
     }
 
     /// Fails every later read, so that a source which keeps sending cannot keep a thread for ever.
@@ -50,14 +44,10 @@ impl Meter {
         self.has_timed_out.fetch_or(matches!(error, Error::Timeout(_)), Relaxed);
     }
 
-    /// Whether anything has timed out since this was last called.
-    pub(super) fn take_timed_out(&self) -> bool {
-        self.has_timed_out.swap(false, Relaxed)
-    }
-
-    /// The longest wait that bytes have ended since this was last called.
-    pub(super) fn take_longest_wait(&self) -> Duration {
-        Duration::from_millis(self.longest_wait_ms.swap(0, Relaxed))
+    /// Since this was last called.
+    pub(super) fn take_waits(&self) -> Waits {
+        let longest = Duration::from_millis(self.longest_wait_ms.swap(0, Relaxed));
+        Waits { has_timed_out: self.has_timed_out.swap(false, Relaxed), longest }
     }
 }
 

@@ -33,6 +33,7 @@ mod slow;
 mod staleness;
 mod stand_ins;
 mod sums;
+mod sync_loop;
 mod tables;
 mod third_copies;
 mod tokens;

@@ -23,7 +23,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use driftwood_dial::{Backoff, Failover, Reached, first_connection_limit};
+use driftwood_device::sync::{Backoff, Failover, Reached, first_connection_limit};
 use driftwood_edge::api::ErrorCode;
 use driftwood_protocol::{EdgeId, LedgerId};
 
@@ -359,7 +359,7 @@ impl Phone {
                         CATCHING_UP => Reached::Answer,
                         _ => Reached::Nothing,
                     };
-                    (reached, back_off.next_wait())
+                    (reached, back_off.next_wait(&mut rand::rng()))
                 }
             };
             let (next, asked) = self.next_edge(run, attempt.edge as u16, reached, &pauses);
@@ -386,7 +386,7 @@ impl Phone {
             pauses.get(edge).map_or(Duration::ZERO, |end| end.saturating_duration_since(now))
         };
         let ready = edges.clone().filter(|edge| left(edge).is_zero());
-        let next = self.failover.next(failed, reached, ready);
+        let next = self.failover.next(failed, reached, ready, &mut rand::rng());
         let next = next.or_else(|| edges.min_by_key(left)).unwrap_or(failed);
         (next, left(&next))
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
+use rand::{Rng, seq::IteratorRandom};
 
 /// What a device remembers of its edges, each named by an `E`.
 #[derive(Clone, Debug, Default)]
@@ -47,6 +47,7 @@ impl<E: Clone + PartialEq> Failover<E> {
         failed: E,
         reached: Reached,
         ready: impl Iterator<Item = E> + Clone,
+        rng: &mut impl Rng,
     ) -> Option<E> {
         match reached {
             Reached::Views => self.views_from = Some(failed.clone()),
@@ -64,8 +65,7 @@ impl<E: Clone + PartialEq> Failover<E> {
         let has_served = |edge: &E| has_views(edge) || self.finished_at.as_ref() == Some(edge);
         // The edge that has just answered may have made the writes safe, so that only the views are left.
         let back = others.clone().find(has_views).filter(|_| reached == Reached::Answer);
-        back.or_else(|| untried.clone().find(has_served))
-            .or_else(|| untried.choose(&mut rand::rng()))
+        back.or_else(|| untried.clone().find(has_served)).or_else(|| untried.choose(rng))
     }
 }
 
@@ -81,12 +81,15 @@ pub fn first_connection_limit(silence: Duration, least: Duration) -> Duration {
 mod tests {
     use std::collections::BTreeSet;
 
+    use rand::{SeedableRng, rngs::SmallRng};
+
     use super::*;
 
     #[test]
     fn no_edge_is_tried_twice_before_all_have_been_tried() {
+        let rng = &mut SmallRng::seed_from_u64(1);
         let mut failover = Failover::default();
-        let next = |&edge: &u16| failover.next(edge, Reached::Nothing, 0..20);
+        let next = |&edge: &u16| failover.next(edge, Reached::Nothing, 0..20, rng);
         let order = Vec::from_iter(std::iter::successors(Some(0), next).take(39));
         assert_eq!(BTreeSet::from_iter(&order[..20]).len(), 20);
         assert_eq!(BTreeSet::from_iter(&order[19..]).len(), 20);
@@ -94,20 +97,22 @@ mod tests {
 
     #[test]
     fn a_device_goes_back_to_the_edges_that_have_served_it_until_they_fail() {
+        let rng = &mut SmallRng::seed_from_u64(1);
         let (mut failover, edges) = (Failover::default(), 0..1000_u16);
         failover.finish(7);
-        assert_eq!(failover.next(3, Reached::Views, edges.clone()), Some(7));
-        assert_eq!(failover.next(7, Reached::Answer, edges.clone()), Some(3));
-        let other = failover.next(3, Reached::Nothing, edges.clone()).unwrap();
-        let last = failover.next(other, Reached::Answer, edges).unwrap();
+        assert_eq!(failover.next(3, Reached::Views, edges.clone(), rng), Some(7));
+        assert_eq!(failover.next(7, Reached::Answer, edges.clone(), rng), Some(3));
+        let other = failover.next(3, Reached::Nothing, edges.clone(), rng).unwrap();
+        let last = failover.next(other, Reached::Answer, edges, rng).unwrap();
         assert_eq!(BTreeSet::from([3, 7, other, last]).len(), 4);
     }
 
     #[test]
     fn an_edge_that_is_not_ready_is_not_chosen_however_well_it_has_served() {
+        let rng = &mut SmallRng::seed_from_u64(1);
         let mut failover = Failover::default();
         failover.finish(7);
-        assert_eq!(failover.next(0, Reached::Answer, 0..2), Some(1));
-        assert_eq!(failover.next(1, Reached::Answer, 1..2), None);
+        assert_eq!(failover.next(0, Reached::Answer, 0..2, rng), Some(1));
+        assert_eq!(failover.next(1, Reached::Answer, 1..2, rng), None);
     }
 }

@@ -7,13 +7,14 @@
 //! must fetch all its counts again, so one that moved at each drop would never end. After a drop
 //! the device therefore leaves its edge only if that fails again when another has just answered.
 
-use std::time::{Duration, Instant};
+use std::net::IpAddr;
+use std::time::Duration;
 
-use driftwood_dial::{Failover, Reached};
-use rand::seq::IteratorRandom;
+use http::Uri;
+use rand::{SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 
 use super::neighbourhood::Neighbourhood;
-use crate::Error;
+use super::{Failover, Platform, Reached};
 
 /// No edge may send a device away for longer.
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(10 * 60);
@@ -21,8 +22,20 @@ const RETRY_AFTER_MAX: Duration = Duration::from_secs(10 * 60);
 /// After so many drops another edge gets its turn, in case only the path to this one is bad.
 const DROPS_MAX: u32 = 64;
 
-#[derive(Default)]
+/// An edge's URL cannot be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WrongUrl {
+    /// The list of them is empty.
+    #[error("this device knows no edge; give it an edge's URL")]
+    Missing,
+    /// It is no URL, or not one that a token may be sent to.
+    #[error("`{0}` is no edge's URL; write it as https://HOST:PORT")]
+    Unfit(String),
+}
+
 pub(super) struct Edges {
+    platform: Platform,
+    rng: SmallRng,
     edges: Vec<Edge>,
     current: usize,
     configured: Vec<String>,
@@ -54,7 +67,7 @@ enum Link {
 struct Edge {
     url: String,
     /// When the wait that it asked for is over.
-    ready_at: Instant,
+    ready_at: Duration,
     /// That wait is only for uploads.
     serves_downloads: bool,
     /// Its edge has retired. But the application names the address, and a new edge may have it by now.
@@ -64,16 +77,30 @@ struct Edge {
 }
 
 impl Edges {
-    pub(super) fn new(urls: Vec<String>) -> Result<Self, Error> {
-        let mut edges = Self::default();
+    pub(super) fn new(urls: Vec<String>, platform: Platform, seed: u64) -> Result<Self, WrongUrl> {
+        let rng = SmallRng::seed_from_u64(seed);
+        let (edges, current, configured, learned, failover, second_chance, stay) =
+            Default::default();
+        let mut edges = Self {
+            platform,
+            rng,
+            edges,
+            current,
+            configured,
+            learned,
+            failover,
+            second_chance,
+            stay,
+        };
         edges.configure(urls).map(|()| edges)
     }
 
     /// Starts again at the first of `urls`. Empty ones are a profile's retired edges.
-    pub(super) fn configure(&mut self, urls: Vec<String>) -> Result<(), Error> {
+    pub(super) fn configure(&mut self, urls: Vec<String>) -> Result<(), WrongUrl> {
         let urls = urls.iter().filter(|url| !url.is_empty());
-        self.configured =
-            urls.map(|url| checked_url(url).map(Into::into)).collect::<Result<_, _>>()?;
+        self.configured = urls
+            .map(|url| checked_url(url, self.platform).map(Into::into))
+            .collect::<Result<_, _>>()?;
         self.edges.clear();
         (self.second_chance, self.stay) = (None, None);
         self.rebuild();
@@ -93,13 +120,15 @@ impl Edges {
     /// The configured edges and then the learned ones. Those that have retired come last.
     fn rebuild(&mut self) {
         let Neighbourhood { serving, retired, .. } = self.learned.clone().unwrap_or_default();
-        let is_new = |url: &&String| !self.configured.contains(url) && checked_url(url).is_ok();
+        let is_new = |url: &&String| {
+            !self.configured.contains(url) && checked_url(url, self.platform).is_ok()
+        };
         let urls = self.configured.iter().chain(serving.iter().filter(is_new));
         let edge = |url: &String| {
             let known = self.edges.iter().find(|edge| edge.url == *url);
             Edge {
                 url: url.clone(),
-                ready_at: known.map_or_else(Instant::now, |it| it.ready_at),
+                ready_at: known.map_or(Duration::ZERO, |it| it.ready_at),
                 serves_downloads: known.is_some_and(|it| it.serves_downloads),
                 is_last_resort: retired.contains(url) && !serving.contains(url),
                 has_failed: false,
@@ -131,17 +160,22 @@ impl Edges {
     }
 
     /// An attempt at `url` has broken off, after it got further there. The next is made at the same edge.
-    pub(super) fn note_drop(&mut self, url: &str) {
+    pub(super) fn note_drop(&mut self, now: Duration, url: &str) {
         let drops = self.stay.take().filter(|it| it.url == url).map_or(0, |it| it.drops) + 1;
         match drops < DROPS_MAX {
             true => self.stay = Some(Stay { url: url.into(), drops, link: Link::Untried }),
-            false => self.leave(url, Reached::Nothing, None),
+            false => self.leave(now, url, Reached::Nothing, None),
         }
     }
 
     /// Leaves the edge at `url`, which is unavailable. Says whether it was tried only because of a drop.
-    pub(super) fn note_failure(&mut self, url: &str, retry_after: Option<Duration>) -> bool {
-        self.leave(url, Reached::Nothing, retry_after);
+    pub(super) fn note_failure(
+        &mut self,
+        now: Duration,
+        url: &str,
+        retry_after: Option<Duration>,
+    ) -> bool {
+        self.leave(now, url, Reached::Nothing, retry_after);
         let Some(stay) = self.stay.take_if(|it| it.url == url) else { return false };
         let link = stay.link;
         let is_to_blame = link == Link::Up || retry_after.is_some();
@@ -172,8 +206,8 @@ impl Edges {
         self.second_chance = Some(url.into());
     }
 
-    pub(super) fn has_another_ready(&self, url: &str) -> bool {
-        self.edges.iter().any(|edge| edge.url != url && edge.ready_at <= Instant::now())
+    pub(super) fn has_another_ready(&self, now: Duration, url: &str) -> bool {
+        self.edges.iter().any(|edge| edge.url != url && edge.ready_at <= now)
     }
 
     fn place_of(&self, url: &str) -> Option<usize> {
@@ -181,10 +215,9 @@ impl Edges {
     }
 
     /// The edge to try, and how long to wait first.
-    pub(super) fn current(&self) -> Result<(String, Duration), Error> {
-        let none = || Error::Config("this device knows no edge; give it an edge's URL".into());
-        let edge = self.edges.get(self.current).ok_or_else(none)?;
-        Ok((edge.url.clone(), edge.ready_at.saturating_duration_since(Instant::now())))
+    pub(super) fn current(&self, now: Duration) -> Result<(String, Duration), WrongUrl> {
+        let edge = self.edges.get(self.current).ok_or(WrongUrl::Missing)?;
+        Ok((edge.url.clone(), edge.ready_at.saturating_sub(now)))
     }
 
     /// Notes whether the edge at `url` has just turned down only the uploads.
@@ -196,38 +229,42 @@ impl Edges {
     }
 
     /// An edge that is being left alone only because it has delayed the uploads.
-    pub(super) fn delaying(&self) -> Option<String> {
-        let is_delaying = |edge: &&Edge| edge.serves_downloads && edge.ready_at > Instant::now();
-        self.edges.iter().filter(is_delaying).choose(&mut rand::rng()).map(|edge| edge.url.clone())
+    pub(super) fn delaying(&mut self, now: Duration) -> Option<String> {
+        let is_delaying = |edge: &&Edge| edge.serves_downloads && edge.ready_at > now;
+        self.edges.iter().filter(is_delaying).choose(&mut self.rng).map(|edge| edge.url.clone())
     }
 
     /// Leaves the edge at `url` for another that is ready, or else the one that is ready first.
-    pub(super) fn leave(&mut self, url: &str, reached: Reached, retry_after: Option<Duration>) {
-        let now = Instant::now();
+    pub(super) fn leave(
+        &mut self,
+        now: Duration,
+        url: &str,
+        reached: Reached,
+        retry_after: Option<Duration>,
+    ) {
         for edge in self.edges.iter_mut().filter(|edge| edge.url == url) {
             edge.ready_at = now + retry_after.unwrap_or_default().min(RETRY_AFTER_MAX);
             edge.has_failed = reached == Reached::Nothing && retry_after.is_none();
         }
-        self.move_on(url, reached, &[]);
+        self.move_on(now, url, reached, &[]);
     }
 
     /// Moves on if the edge to try is one of `shunned`. False if every edge is.
-    pub(super) fn shun(&mut self, shunned: &[String]) -> bool {
+    pub(super) fn shun(&mut self, now: Duration, shunned: &[String]) -> bool {
         let current = self.edges.get(self.current).map(|it| it.url.clone());
         current.is_none_or(|url| {
-            !shunned.contains(&url) || self.move_on(&url, Reached::Nothing, shunned)
+            !shunned.contains(&url) || self.move_on(now, &url, Reached::Nothing, shunned)
         })
     }
 
-    fn move_on(&mut self, from: &str, reached: Reached, shunned: &[String]) -> bool {
-        let now = Instant::now();
+    fn move_on(&mut self, now: Duration, from: &str, reached: Reached, shunned: &[String]) -> bool {
         let is_lost = self.edges.iter().all(|edge| edge.has_failed || edge.is_last_resort);
         let edges = self.edges.iter().enumerate().filter(|(_, edge)| !shunned.contains(&edge.url));
         // An edge that refuses is there, so its word is not put off for an address that may be dead.
         let edges = edges.filter(|(_, edge)| !edge.is_last_resort || is_lost && shunned.is_empty());
         let ready = edges.clone().filter(|(_, edge)| edge.ready_at <= now);
-        let next =
-            self.failover.next(from.into(), reached, ready.map(|(_, edge)| edge.url.clone()));
+        let ready = ready.map(|(_, edge)| edge.url.clone());
+        let next = self.failover.next(from.into(), reached, ready, &mut self.rng);
         let soonest = || edges.min_by_key(|(_, edge)| edge.ready_at).map(|(index, _)| index);
         let next = next.and_then(|url| self.place_of(&url)).or_else(soonest);
         next.inspect(|&index| self.current = index).is_some()
@@ -235,10 +272,14 @@ impl Edges {
 }
 
 /// `url` without a final slash, if it is one that a token may be sent to.
-pub(super) fn checked_url(url: &str) -> Result<&str, Error> {
-    match url.parse::<ureq::http::Uri>() {
-        Ok(uri) if uri.scheme_str() == Some("https") => Ok(url.trim_end_matches('/')),
-        _ => Err(Error::Config(format!("`{url}` is no edge's URL; write it as https://HOST:PORT"))),
+pub(super) fn checked_url(url: &str, platform: Platform) -> Result<&str, WrongUrl> {
+    let uri: Uri = url.parse().unwrap_or_default();
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    let is_local = host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback());
+    match uri.scheme_str() {
+        Some("https") => Ok(url.trim_end_matches('/')),
+        Some("http") if is_local && platform == Platform::Browser => Ok(url.trim_end_matches('/')),
+        _ => Err(WrongUrl::Unfit(url.into())),
     }
 }
 
@@ -246,47 +287,62 @@ pub(super) fn checked_url(url: &str) -> Result<&str, Error> {
 mod tests {
     use super::*;
 
+    const NOW: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_token_goes_without_tls_only_from_a_page_to_its_own_machine() {
+        for url in ["http://localhost:7400", "http://127.0.0.1:7400", "http://[::1]:7400"] {
+            assert_eq!(checked_url(url, Platform::Browser), Ok(url));
+            assert!(checked_url(url, Platform::Native).is_err());
+        }
+        for url in ["http://localhost.example", "http://127.0.0.1@a.example", "http://10.0.0.1"] {
+            assert!(checked_url(url, Platform::Browser).is_err(), "{url}");
+        }
+    }
+
     #[test]
     fn after_a_drop_an_edge_is_left_only_if_it_fails_when_another_has_answered() {
         let [a, b] = ["https://a", "https://b"];
-        let mut edges = Edges::new(vec![a.into(), b.into()]).unwrap();
-        let next = |edges: &Edges| (edges.current().unwrap().0, edges.staying_at());
-        edges.note_drop(a);
+        let mut edges = Edges::new(vec![a.into(), b.into()], Platform::Native, 1).unwrap();
+        let next = |edges: &Edges| (edges.current(NOW).unwrap().0, edges.staying_at());
+        edges.note_drop(NOW, a);
         assert_eq!(next(&edges), (a.into(), Some(a.into())));
-        [a, b, a].into_iter().for_each(|url| _ = edges.note_failure(url, None));
+        [a, b, a].into_iter().for_each(|url| _ = edges.note_failure(NOW, url, None));
         assert_eq!(next(&edges), (b.into(), Some(a.into())));
         edges.note_link_is_up();
         assert_eq!(next(&edges), (a.into(), Some(a.into())));
-        edges.note_failure(a, None);
+        edges.note_failure(NOW, a, None);
         assert_eq!(next(&edges), (b.into(), None));
 
-        (0..DROPS_MAX).for_each(|_| edges.note_drop(b));
+        (0..DROPS_MAX).for_each(|_| edges.note_drop(NOW, b));
         assert_eq!(next(&edges), (a.into(), None));
     }
 
     #[test]
     fn a_retired_address_is_tried_only_after_all_others_and_begins_no_sync() {
         let [old, a, b] = ["https://old", "https://a", "https://b"];
-        let mut edges = Edges::new([old, a, b].map(Into::into).into()).unwrap();
+        let mut edges =
+            Edges::new([old, a, b].map(Into::into).into(), Platform::Native, 1).unwrap();
         edges.learn(Neighbourhood { retired: vec![old.into()], ..Neighbourhood::default() });
         for url in [a, b] {
-            assert_eq!(edges.current().unwrap().0, url);
-            edges.note_failure(url, None);
+            assert_eq!(edges.current(NOW).unwrap().0, url);
+            edges.note_failure(NOW, url, None);
         }
-        assert_eq!(edges.current().unwrap().0, old);
+        assert_eq!(edges.current(NOW).unwrap().0, old);
         edges.begin_sync();
-        assert_eq!(edges.current().unwrap().0, a);
+        assert_eq!(edges.current(NOW).unwrap().0, a);
     }
 
     #[test]
     fn an_edge_that_asks_for_time_is_left_alone_for_that_long() {
-        let mut edges = Edges::new(vec!["https://a".into(), "https://b/".into()]).unwrap();
-        edges.leave("https://a", Reached::Nothing, Some(Duration::from_secs(100)));
-        edges.leave("https://b", Reached::Nothing, None);
-        assert_eq!(edges.current().unwrap(), ("https://b".into(), Duration::ZERO));
+        let mut edges =
+            Edges::new(vec!["https://a".into(), "https://b/".into()], Platform::Native, 1).unwrap();
+        edges.leave(NOW, "https://a", Reached::Nothing, Some(Duration::from_secs(100)));
+        edges.leave(NOW, "https://b", Reached::Nothing, None);
+        assert_eq!(edges.current(NOW).unwrap(), ("https://b".into(), Duration::ZERO));
 
-        edges.leave("https://b", Reached::Nothing, Some(Duration::from_secs(200)));
-        let (url, wait) = edges.current().unwrap();
+        edges.leave(NOW, "https://b", Reached::Nothing, Some(Duration::from_secs(200)));
+        let (url, wait) = edges.current(NOW).unwrap();
         assert!(url == "https://a" && wait > Duration::from_secs(50));
     }
 }

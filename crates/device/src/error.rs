@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use driftwood_flow::Withheld;
+use driftwood_protocol::{OpenError, device::DeviceError};
 
-use crate::{DeviceError, OpenError, StoreError};
+use crate::sync::WrongUrl;
 
-/// Why a call to a [`Device`](crate::Device) failed. No failure costs a write that was saved.
+/// Why a call to a device failed. No failure costs a write that was saved. `S` is the error of its disk.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
-pub enum Error {
+pub enum Error<S> {
     /// The clock gives no date.
     #[error("the clock is past the year 9999; set it")]
     NoSuchDate,
@@ -38,8 +39,8 @@ pub enum Error {
     Open(#[from] OpenError),
     /// The disk is full, damaged or in use.
     #[error(transparent)]
-    Store(#[from] StoreError),
-    /// [`close`](crate::Device::close) has been called.
+    Store(S),
+    /// `close` has been called.
     #[error("this device has been closed; open it again")]
     Closed,
     /// The device was opened in a process of which this one is a fork.
@@ -57,7 +58,7 @@ pub enum Error {
     /// A setting cannot be used.
     #[error("{0}")]
     Config(String),
-    /// The edge does not accept the token. Call [`set_token`](crate::Device::set_token).
+    /// The edge does not accept the token. Call `set_token`.
     #[error("{edge} refused the token: {message}")]
     Unauthorized {
         /// The edge's URL.
@@ -83,4 +84,67 @@ pub enum Error {
         /// How long the edge asked to be left alone.
         retry_after: Option<Duration>,
     },
+}
+
+/// The error of a platform's disk.
+pub trait DiskError: std::error::Error {
+    /// That of a commit which has found no room.
+    fn full() -> Self;
+
+    /// What the application should do about it.
+    fn kind(&self) -> ErrorKind;
+}
+
+/// Failures, sorted by what the application should do about them. Every SDK has these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[allow(missing_docs, reason = "docs/building/sdk.md lists them")]
+pub enum ErrorKind {
+    Invalid,
+    Forbidden,
+    OverLimit,
+    DiskFull,
+    Locked,
+    Storage,
+    Unauthorized,
+    Refused,
+    Unavailable,
+    Closed,
+    NewerFolder,
+    Internal,
+}
+
+impl<S: DiskError> Error<S> {
+    /// What the application should do about it.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Device(
+                DeviceError::MayNotRead(_)
+                | DeviceError::MayNotWrite(_)
+                | DeviceError::AgainstPolicy(_),
+            ) => ErrorKind::Forbidden,
+            Self::Device(DeviceError::OverLimit(_)) => ErrorKind::OverLimit,
+            Self::Store(error) => error.kind(),
+            Self::WritesLost
+            | Self::Open(OpenError::Damaged(_))
+            | Self::Device(DeviceError::Disk(OpenError::Damaged(_))) => ErrorKind::Storage,
+            Self::Unauthorized { .. } => ErrorKind::Unauthorized,
+            Self::Refused { .. } => ErrorKind::Refused,
+            Self::Unavailable { .. } | Self::Withheld(_) => ErrorKind::Unavailable,
+            Self::Closed | Self::Forked => ErrorKind::Closed,
+            Self::Panicked => ErrorKind::Internal,
+            _ => ErrorKind::Invalid,
+        }
+    }
+}
+
+impl<S: DiskError> From<S> for Error<S> {
+    fn from(error: S) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl<S> From<WrongUrl> for Error<S> {
+    fn from(error: WrongUrl) -> Self {
+        Self::Config(error.to_string())
+    }
 }

@@ -3,12 +3,11 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use crate::device::lock;
+use super::network::lock;
 
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 
 /// Kept from one sync to the next, so that a link on which one sync cannot get far enough still works.
-#[derive(Default)]
 pub(super) struct Silence {
     least: Duration,
     allowed: Mutex<Duration>,
@@ -24,7 +23,7 @@ impl Silence {
     }
 
     pub(super) fn allowed_for_first_connection(&self) -> Duration {
-        driftwood_dial::first_connection_limit(self.allowed(), self.least)
+        super::first_connection_limit(self.allowed(), self.least)
     }
 
     /// An attempt has timed out. It grows only by half, because most often the edge is dead.

@@ -1,7 +1,9 @@
 //! Where a pack is fetched from, and which of those places have lately failed.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use super::Platform;
 
 /// For how long a source is passed over after it has failed where a later one worked.
 const AVOID_FOR: Duration = Duration::from_secs(10 * 60);
@@ -19,18 +21,24 @@ pub(super) enum Source {
 
 /// The sources that have lately failed, and when.
 #[derive(Default)]
-pub(super) struct Sources(BTreeMap<Source, Instant>);
+pub(super) struct Sources(BTreeMap<Source, Duration>);
 
 impl Sources {
     /// The sources to try, cheapest for the cluster first.
-    pub(super) fn in_order(&mut self, cache: Option<String>, now: Instant) -> Vec<Source> {
-        self.0.retain(|_, failed_at| now.duration_since(*failed_at) < AVOID_FOR);
-        let untrusted = cache.map(Source::Cache).into_iter().chain([Source::Plain]);
+    pub(super) fn in_order(
+        &mut self,
+        cache: Option<String>,
+        platform: Platform,
+        now: Duration,
+    ) -> Vec<Source> {
+        self.0.retain(|_, failed_at| now.saturating_sub(*failed_at) < AVOID_FOR);
+        let plain = (platform == Platform::Native).then_some(Source::Plain);
+        let untrusted = cache.map(Source::Cache).into_iter().chain(plain);
         untrusted.filter(|source| !self.0.contains_key(source)).chain([Source::Tls]).collect()
     }
 
     /// Passes over `failed` for a while.
-    pub(super) fn avoid(&mut self, failed: &[Source], now: Instant) {
+    pub(super) fn avoid(&mut self, failed: &[Source], now: Duration) {
         self.0.extend(failed.iter().map(|source| (source.clone(), now)));
     }
 }
@@ -41,11 +49,20 @@ mod tests {
 
     #[test]
     fn a_source_that_failed_is_passed_over_for_a_while() {
-        let (mut sources, now) = (Sources::default(), Instant::now());
+        let (mut sources, now) = (Sources::default(), Duration::ZERO);
         let (a, b) = (|| "http://a".to_owned(), || "http://b".to_owned());
         sources.avoid(&[Cache(a()), Plain], now);
-        assert_eq!(sources.in_order(Some(a()), now), [Tls]);
-        assert_eq!(sources.in_order(Some(b()), now), [Cache(b()), Tls]);
-        assert_eq!(sources.in_order(Some(a()), now + AVOID_FOR), [Cache(a()), Plain, Tls]);
+        assert_eq!(sources.in_order(Some(a()), Platform::Native, now), [Tls]);
+        assert_eq!(sources.in_order(Some(b()), Platform::Native, now), [Cache(b()), Tls]);
+        assert_eq!(
+            sources.in_order(Some(a()), Platform::Native, now + AVOID_FOR),
+            [Cache(a()), Plain, Tls]
+        );
+    }
+
+    #[test]
+    fn a_page_asks_no_edge_by_plain_http() {
+        let order = Sources::default().in_order(None, Platform::Browser, Duration::ZERO);
+        assert_eq!(order, [Tls]);
     }
 }

@@ -3,24 +3,18 @@
 //! The core checks each part against a hash that came over TLS, so a source can waste only time.
 //! Parts are committed as they arrive, and a link that drops costs only the bytes in flight.
 
-use std::io::Read;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::time::{Duration, Instant};
-use std::{io, thread};
+use std::time::Duration;
 
-use driftwood_protocol::device::Session;
+use driftwood_protocol::device::{DeviceError, Session};
 use driftwood_protocol::download::{DownloadError, PackId};
 
-use driftwood_dial::Backoff;
-
 use super::connection::{Connection, Failure};
-use super::meter::SLOW_LINK_BYTES_PER_S;
-use super::run::{Run, now_ms};
-use super::signal::Call;
+use super::network::lock;
+use super::run::Run;
 use super::sources::Source;
-use crate::device::lock;
-use crate::{DeviceError, Error};
+use super::{Backoff, Body, Commit, Response, SLOW_LINK_BYTES_PER_S, Shell, Stall, shell};
+use crate::Error;
 
 /// For how long a link that has dropped is waited for, before the sync starts again at another edge.
 const OUTAGE_MAX: Duration = Duration::from_secs(2);
@@ -34,14 +28,10 @@ const CACHE_BYTES_PER_S_MIN: f64 = 16_000.0;
 /// A part that is larger has a record which it could not split.
 const LARGE_PART_BYTES: usize = 128 << 10;
 
-/// While a commit is under way, up to this many reads of up to this size wait for the next.
-const WAITING_READS_MAX: usize = 16;
-const READ_BYTES: usize = 16 << 10;
-
 /// The download of one pack.
-pub(super) struct Transfer<'a, 'r> {
-    run: &'a mut Run<'r>,
-    connection: &'a Connection<'a>,
+pub(super) struct Transfer<'a, 'r, S: Shell> {
+    run: &'a mut Run<'r, S>,
+    connection: &'a Connection<'a, S>,
     session: &'a mut Session,
     id: PackId,
     /// Where the next part begins in the pack.
@@ -53,20 +43,20 @@ pub(super) struct Transfer<'a, 'r> {
     /// blamed on the right one.
     held: Vec<u8>,
     /// When `sender` began on the next part.
-    part_began: Instant,
-    last_byte_at: Instant,
+    part_began: Duration,
+    last_byte_at: Duration,
 }
 
-impl<'a, 'r> Transfer<'a, 'r> {
+impl<'a, 'r, S: Shell> Transfer<'a, 'r, S> {
     /// `None` if the session has no pack to fetch.
     pub(super) fn begin(
-        run: &'a mut Run<'r>,
-        connection: &'a Connection<'a>,
+        run: &'a mut Run<'r, S>,
+        connection: &'a Connection<'a, S>,
         session: &'a mut Session,
     ) -> Option<Self> {
         let (id, offset) = session.fetch().map(|fetch| (fetch.id(), fetch.range().start))?;
-        let now = Instant::now();
-        let sources = lock(&run.device.network().sources).in_order(connection.cache(), now);
+        let (network, now) = (run.network, run.shell.now());
+        let sources = lock(&network.sources).in_order(connection.cache(), network.platform, now);
         let (sender, held, part_began, last_byte_at) = (None, Vec::new(), now, now);
         Some(Self {
             run,
@@ -83,7 +73,7 @@ impl<'a, 'r> Transfer<'a, 'r> {
     }
 
     /// Takes the whole pack, or gives it up if no source has it. Fails if the edge cannot be reached.
-    pub(super) fn finish(mut self) -> Result<(), Error> {
+    pub(super) async fn finish(mut self) -> shell::Result<(), S> {
         let mut is_unfit = vec![false; self.sources.len()];
         let mut backoff = Backoff::new(RECONNECT_WAIT_FIRST, RECONNECT_WAIT_MAX);
         let mut place = 0;
@@ -91,12 +81,12 @@ impl<'a, 'r> Transfer<'a, 'r> {
             let is_last = place + 1 == self.sources.len();
             let failure = match is_unfit[place] {
                 true => Failure::Unfit,
-                false => match self.take_from(place) {
+                false => match self.take_from(place).await {
                     Ok(()) => return Ok(()),
                     Err(failure) => failure,
                 },
             };
-            let may_wait = self.last_byte_at.elapsed() < OUTAGE_MAX;
+            let may_wait = self.since(self.last_byte_at) < OUTAGE_MAX;
             let next = match failure {
                 Failure::Fatal(error) => return Err(error),
                 Failure::Unfit if is_last => {
@@ -114,12 +104,15 @@ impl<'a, 'r> Transfer<'a, 'r> {
                 Failure::Broken(_) if may_wait => 0,
                 Failure::Broken(error) => {
                     let is_large = self.part_bytes().is_some_and(|it| it > LARGE_PART_BYTES);
-                    self.run.device.network().shuns_packs.fetch_or(is_large, Relaxed);
+                    self.run.network.shuns_packs.fetch_or(is_large, Relaxed);
                     return Err(error);
                 }
             };
-            let wait = if next > place { Duration::ZERO } else { backoff.next_wait() };
-            if !self.run.signal.sleep(wait, Call::Stop) {
+            let wait = match next > place {
+                true => Duration::ZERO,
+                false => backoff.next_wait(&mut *lock(&self.run.network.rng)),
+            };
+            if !self.run.shell.sleep(wait).await {
                 return Err(self.connection.stopped());
             }
             place = next;
@@ -127,42 +120,46 @@ impl<'a, 'r> Transfer<'a, 'r> {
     }
 
     /// One GET for the rest of the pack.
-    fn take_from(&mut self, place: usize) -> Result<(), Failure> {
+    async fn take_from(&mut self, place: usize) -> Result<(), Failure<S>> {
         let held = if self.sender == Some(place) { self.held.len() } else { 0 };
-        let body = self.connection.get(&self.sources[place], self.id, self.offset + held as u64)?;
+        let from = self.offset + held as u64;
+        let response = self.connection.get(&self.sources[place], self.id, from).await?;
         if self.sources[place] != Source::Tls {
             // Most syncs end with the pack, and an idle connection costs the edge memory meanwhile.
             self.connection.hang_up();
         }
-        let reads = read_ahead(body);
+        let mut body = response.into_body();
         while let Some(part_bytes) = self.part_bytes() {
-            if self.run.signal.is_stopped() {
+            if self.run.shell.is_stopped() {
                 return Err(Failure::Fatal(self.connection.stopped()));
             }
             // A source can keep its connection busy with HTTP's framing, and never send a byte of the pack.
             let is_trusted = self.sources[place] == Source::Tls;
             let patience =
                 if is_trusted { Duration::MAX } else { self.time_for(place, part_bytes) };
-            let first = reads.recv_timeout(patience).map_err(|error| match error {
-                RecvTimeoutError::Timeout => Failure::Unfit,
-                RecvTimeoutError::Disconnected => {
+            // Whatever arrived during the last commit shares the next.
+            let arrived = body.read(patience).await.map_err(|stall| match stall {
+                Stall::TooSlow => Failure::Unfit,
+                Stall::Ended => {
                     Failure::Broken(self.connection.unavailable("a pack was cut short"))
                 }
             })?;
-            self.last_byte_at = Instant::now();
+            self.last_byte_at = self.run.shell.now();
             if self.sender.replace(place) != Some(place) {
                 (self.held, self.part_began) = (Vec::new(), self.last_byte_at);
             }
-            // Whatever arrived during the last commit shares the next.
-            let arrived = [first].into_iter().chain(reads.try_iter().take(WAITING_READS_MAX));
-            arrived.for_each(|read| self.held.extend(read));
+            self.held.extend(arrived);
             if self.held.len() >= part_bytes {
-                self.commit_parts(place)?;
-            } else if !is_trusted && self.part_began.elapsed() > patience {
+                self.commit_parts(place).await?;
+            } else if !is_trusted && self.since(self.part_began) > patience {
                 return Err(Failure::Unfit);
             }
         }
         Ok(())
+    }
+
+    fn since(&self, moment: Duration) -> Duration {
+        self.run.shell.now() - moment
     }
 
     /// The length of this pack's next part. The session may have gone on to another pack.
@@ -179,28 +176,29 @@ impl<'a, 'r> Transfer<'a, 'r> {
     }
 
     /// Gives the core every whole part that is held, in one transaction.
-    fn commit_parts(&mut self, place: usize) -> Result<(), Failure> {
-        let (device, start) = (self.run.device, self.offset);
-        let received = device.transact(|core, disk| {
+    async fn commit_parts(&mut self, place: usize) -> Result<(), Failure<S>> {
+        let (shell, start) = (self.run.shell, self.offset);
+        let received = shell.transact(Commit::Now, |core, disk| {
             while let Some(length) = self.part_bytes() {
                 let Some(part) = self.held[(self.offset - start) as usize..].get(..length) else {
                     break;
                 };
-                core.receive_part(now_ms(), disk, self.session, part)?;
+                core.receive_part(self.connection.unix_ms(), disk, self.session, part)?;
                 self.offset += length as u64;
             }
             Ok(())
         });
+        let received = received.await;
         self.held.drain(..(self.offset - start) as usize);
-        self.part_began = Instant::now();
+        self.part_began = self.run.shell.now();
         if self.offset > start {
             // The link works, so the earlier sources failed by themselves.
-            lock(&device.network().sources).avoid(&self.sources[..place], self.part_began);
+            lock(&self.run.network.sources).avoid(&self.sources[..place], self.part_began);
             self.run.has_advanced = true;
         }
         self.run.tell_progress(self.connection, self.session);
         // The commit and the application's callback took time that was no outage.
-        self.last_byte_at = Instant::now();
+        self.last_byte_at = self.run.shell.now();
         match received {
             Err(Error::Device(DeviceError::Download(DownloadError::WrongPart))) => {
                 Err(Failure::Unfit)
@@ -208,21 +206,4 @@ impl<'a, 'r> Transfer<'a, 'r> {
             received => self.run.blame_edge(self.connection, received).map_err(Failure::Fatal),
         }
     }
-}
-
-/// Reads `body` on a thread of its own, so that the link keeps moving during a commit. The channel
-/// closes when the body ends or breaks. The thread ends then, or at its first read that nobody wants.
-fn read_ahead(mut body: impl Read + Send + 'static) -> Receiver<Vec<u8>> {
-    let (sender, reads) = mpsc::sync_channel(WAITING_READS_MAX);
-    thread::spawn(move || {
-        let mut buffer = vec![0; READ_BYTES];
-        loop {
-            match body.read(&mut buffer) {
-                Ok(length) if length > 0 && sender.send(buffer[..length].to_vec()).is_ok() => {}
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                _ => return,
-            }
-        }
-    });
-    reads
 }

@@ -11,7 +11,7 @@ const KEY: &[u8] = b"\xffedges";
 
 /// The answer of `GET /v1/edges`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Neighbourhood {
+pub(super) struct Neighbourhood {
     pub revision: u64,
     #[serde(default)]
     pub restoration: u64,
@@ -20,7 +20,7 @@ pub(crate) struct Neighbourhood {
 }
 
 impl Neighbourhood {
-    pub(crate) fn load(disk: &mut dyn Storage) -> Self {
+    pub(super) fn load(disk: &mut dyn Storage) -> Self {
         disk.get(KEY).and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default()
     }
 

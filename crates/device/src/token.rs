@@ -1,18 +1,20 @@
 //! What a device reads from its own token. Only edges check the signature and the expiry.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use driftwood_flow::Claims;
-use driftwood_protocol::{Issuers, device::Identity};
+use driftwood_flow::{App, Claims};
+use driftwood_protocol::{Issuers, LedgerId, device::Identity};
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::{App, Error, LedgerId};
+use crate::Error;
 
 /// A bearer token, and who it says the bearer is.
 #[derive(Clone)]
-pub(crate) struct Token {
-    pub(crate) text: String,
-    pub(crate) identity: Identity,
+pub struct Token {
+    /// As it is sent.
+    pub text: String,
+    /// What it says.
+    pub identity: Identity,
 }
 
 #[derive(Deserialize)]
@@ -29,7 +31,7 @@ struct Registered {
 
 impl Token {
     /// `role` is for an outside issuer's token that names none.
-    pub(crate) fn parse(text: &str, role: Option<&str>) -> Result<Self, Error> {
+    pub fn parse<S>(text: &str, role: Option<&str>) -> Result<Self, Error<S>> {
         let text = text.trim_start_matches('\u{feff}').trim();
         let json = text.split('.').nth(1).and_then(|part| BASE64_URL_SAFE_NO_PAD.decode(part).ok());
         let payload: Option<Map<String, Value>> =
@@ -64,7 +66,7 @@ impl Token {
 }
 
 /// The one role of `app` that writes no table and is not the operators', if it has just one.
-pub(crate) fn only_device_role(app: &App) -> Option<&str> {
+pub fn only_device_role(app: &App) -> Option<&str> {
     let is_for_devices = |role: &&str| !app.may_write_tables(role) && *role != "operator";
     let mut roles = app.roles().into_iter().filter(is_for_devices);
     roles.next().filter(|_| roles.next().is_none())

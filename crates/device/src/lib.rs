@@ -1,0 +1,14 @@
+//! What every device does around its core, without IO, clocks or randomness.
+//!
+//! The native library and the browser both read, listen and fail through this crate. They and the
+//! simulator each give [`sync`] a [`Shell`](sync::Shell), and so fail over, wait and resume in the same way.
+
+mod error;
+mod queues;
+pub mod read;
+pub mod sync;
+mod token;
+
+pub use error::{DiskError, Error, ErrorKind};
+pub use queues::{Event, Queues};
+pub use token::{Token, only_device_role};
