@@ -15,6 +15,7 @@ mod loss;
 mod recovery;
 mod replication;
 mod spooling;
+mod state;
 mod visibility;
 mod wire;
 
@@ -24,13 +25,13 @@ use std::{
     sync::Arc,
 };
 
-use book::Book;
 pub use book::inventory::{StoredForm, StoredRun, stored_runs};
-use book::pending_log::PendingLog;
+use book::{Book, CHECKPOINT_MS, marks::Marks, pending_log::PendingLog, slice::Slice};
+
 pub(crate) use book::pending_log::parse_key as parse_batch_key;
 pub(super) use book::pending_log::{store_if_new, stored_batches};
 pub use loss::doubts::{CellInDoubt, Doubts};
-use loss::past::Past;
+
 use loss::sealing::Seal;
 use loss::shortfalls::Shortfalls;
 pub(super) use loss::shortfalls::Standpoint;
@@ -39,7 +40,7 @@ pub(super) use loss::summary_log::{Position, SummaryPage};
 pub(super) use recovery::adoption::{FoldedAnswer, FoldedAsk};
 use recovery::given_up::GivenUp;
 pub(super) use recovery::given_up::MarksMessage;
-use recovery::pact::Pact;
+
 pub(super) use recovery::pact::PactMessage;
 pub(super) use recovery::restored::count_stored;
 use replication::backlog_age::ArrivalsByRound;
@@ -47,6 +48,7 @@ use replication::copying::Recopy;
 pub(super) use replication::exchange::{Holding, Offered};
 use replication::merging::Merging;
 use replication::retry_queue::{RetryKind, RetryQueue};
+use state::{Event, Keeper, Pact, Past, Pledge};
 use visibility::barrier::Barrier;
 use visibility::withheld::Withheld;
 
@@ -142,13 +144,14 @@ impl Ledgers {
         for ledger in layout.ledgers_of(me) {
             let mates = layout.keepers(ledger).iter().copied().filter(|&edge| edge != me).collect();
             let mut book = Book::open(ledger, mates, tuning.retained_bytes, &mut tree.cells, io)?;
-            book.seal = seals.get(&ledger).filter(|_| book.past == Past::Sealed).cloned();
+            book.seal = seals.get(&ledger).filter(|_| book.is_sealed()).cloned();
             book.recount(&mut pending, tree, io.disk);
             book.presume_bare();
-            // If it is still catching up, it has forgotten whether a mate was in doubt too.
-            book.third_copy.is_awaited = vouched;
-            if !vouched {
-                book.pact = Pact::None;
+            if vouched {
+                // If it is still catching up, it has forgotten whether a mate was in doubt too.
+                book.apply(Event::MateInDoubt(None));
+            } else {
+                book.apply(Event::Reseated);
                 book.await_mates();
                 book.checkpoint(&mut tree.cells, io.disk);
             }
@@ -395,7 +398,7 @@ impl Ledgers {
         let may_turn_bare = self.barrier.is_exposed(id)
             && book.folding_keepers() < Layout::KEEPERS.into()
             && book.bare_from().is_none();
-        if may_turn_bare && book.has_unsaved() && book.past != Past::Sealed {
+        if may_turn_bare && book.has_unsaved() && !book.is_sealed() {
             // That records the totals which are still on three disks.
             book.checkpoint(&mut tree.cells, io.disk);
         }
@@ -547,7 +550,7 @@ impl Ledgers {
     /// Folds what was held up while a book awaited its mates, its past or a pact.
     fn close_books(&mut self, catching_up: bool, tree: &mut Tree, io: &mut Io) {
         let settled = if catching_up { Vec::new() } else { self.adopt_copies(tree, io) };
-        let in_pacts = self.books.values().filter(|it| it.pact != Pact::None).map(|it| it.id);
+        let in_pacts = self.books.values().filter(|it| it.pact() != Pact::None).map(|it| it.id);
         let with_stand_ins =
             Vec::from_iter(in_pacts.filter(|&it| !self.outsiders(it, io).is_empty()));
         let closed = self.books.values_mut().filter_map(|book| {
@@ -610,11 +613,11 @@ impl Ledgers {
             unfolded_bytes: self.pending.weight_bytes(book.id),
             gaps: book.gaps(),
             silent: book.mates.iter().copied().filter(|&mate| !links.is_alive(mate, now)).collect(),
-            awaited: book.awaited.iter().copied().collect(),
-            partner: book.pact.partner(),
-            is_bound: matches!(book.pact, Pact::Bound(_)),
-            is_behind: !book.talks.pursued.is_empty(),
-            behind: book.behind.iter().copied().collect(),
+            awaited: book.awaited().iter().copied().collect(),
+            partner: book.pact().partner(),
+            is_bound: matches!(book.pact(), Pact::Bound(_)),
+            is_behind: !book.pursued().is_empty(),
+            behind: book.behind().iter().copied().collect(),
             uncounted: book.uncounted(tree),
             lost: self.lost(book, tree),
             left_out: book.left_out(),

@@ -4,10 +4,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use super::{
-    Ledgers, Offered,
-    book::{Book, marks::Marks, pending_log::PendingLog, slice::Slice},
-};
+use super::{Book, Ledgers, Marks, Offered, PendingLog, Slice};
 use crate::{
     EdgeId, LedgerId, Storage, Updates,
     batch::{Batch, BatchId},

@@ -4,10 +4,8 @@ use driftwood_wire::edge::{self as proto, marks, offered::Form, pact};
 
 use super::recovery::given_up::Copied;
 use super::{
-    FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position, Summary,
-    SummaryAsk, SummaryPage,
-    loss::{past::Past, twins::Admissions},
-    recovery::pact::Pledge,
+    FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Past, Pledge, Position,
+    Summary, SummaryAsk, SummaryPage, loss::twins::Admissions,
 };
 use crate::{
     LedgerId, Run, WireError, WriterId,

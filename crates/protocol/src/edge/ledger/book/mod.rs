@@ -21,15 +21,15 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
     loss::comparison::Comparison,
-    loss::past::Past,
     loss::sealing::Seal,
     loss::summary::Summary,
     loss::summary_log::Sending,
     recovery::adoption::Closing,
     recovery::late_copy::RecoveryLog,
-    recovery::pact::{Pact, Talks},
+    recovery::pact::Talks,
     recovery::third_copy::ThirdCopy,
     spooling::spool_folded,
+    state::{Keeper, Past, StoredState},
     visibility::showing::Unshown,
     visibility::withheld::Withheld,
 };
@@ -58,17 +58,8 @@ pub(super) const CHECKPOINT_MS: u64 = 5000;
 pub(super) struct Book {
     pub id: LedgerId,
     pub mates: Vec<EdgeId>,
-    /// The mates whose folded state this keeper must cover before it folds anything.
-    pub awaited: BTreeSet<EdgeId>,
-    /// The mates that have answered, in this run, while in doubt themselves.
-    pub doubted: BTreeSet<EdgeId>,
-    pub past: Past,
-    /// Its past is missing, and it [publishes nothing of its own](crate::edge::ledger::loss::past).
-    pub is_muted: bool,
-    pub pact: Pact,
-    /// The mates that may lack some of the folded part, because it was folded without them.
-    pub behind: BTreeSet<EdgeId>,
-    /// How much of what it folds meanwhile it keeps as batches too.
+    pub keeper: Keeper,
+    /// How much of what it folds while a mate is behind it keeps as batches too.
     pub retained_bytes: usize,
     pub talks: Talks,
     pub third_copy: ThirdCopy,
@@ -81,8 +72,7 @@ pub(super) struct Book {
     folded_doubts: Vector<u64>,
     /// How many of each writer's folded updates a sealed book has in doubt, unless that is none.
     doubts_by_writer: BTreeMap<WriterId, u64>,
-    /// The folded part is from before the seal, and may yet be given up for a mate's.
-    pub is_provisional: bool,
+
     /// For a sealed book: the greatest total of each cell that it has found to have outlived its writes.
     pub lost_totals: Vector<u64>,
     pub sending: Sending,
@@ -110,10 +100,7 @@ pub(super) struct Book {
 /// A book on disk, but for its marks.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct StoredBook {
-    awaited: BTreeSet<EdgeId>,
-    past: Past,
-    pact: Pact,
-    behind: BTreeSet<EdgeId>,
+    state: StoredState,
     /// Those of a sealed book are its doubts. What it has counted is under [`added_key`].
     totals: Entries,
 }
@@ -177,13 +164,9 @@ impl Book {
         let record = io.disk.get(&Space::Ledgers.key(&[&id.0.to_be_bytes()]));
         let record =
             record.map(|record| stored::decode(&record)).transpose().map_err(|_| damaged())?;
-        let StoredBook { mut awaited, past, pact, mut behind, totals } = record.unwrap_or_default();
-        // The disk may be a copy of a mate's.
-        [&mut awaited, &mut behind]
-            .into_iter()
-            .for_each(|it| it.retain(|edge| mates.contains(edge)));
+        let StoredBook { state, totals } = record.unwrap_or_default();
         let folded_marks = Marks::load(id, io.disk)?;
-        let (totals, doubts) = if past == Past::Sealed {
+        let (totals, doubts) = if state.past == Past::Sealed {
             let added = io.disk.get(&added_key(id)).map(|record| stored::decode(&record));
             (added.transpose().map_err(|_| damaged())?.unwrap_or_default(), totals)
         } else {
@@ -197,22 +180,20 @@ impl Book {
             let entries = stored::decode(&record).map_err(|_| damaged())?;
             cells.resolve(&entries).for_each(|(slot, n)| *lost_totals.entry(slot) = n);
         }
-        Ok(Self {
+        let mut book = Self {
             lost_totals,
-            awaited,
-            past,
-            is_muted: past == Past::Missing && Summary::is_coarse(id, io.disk),
-            pact,
-            behind,
             folded_marks,
             folded_totals,
             folded_doubts,
             doubts_by_writer: scan_writers(&doubts_key(id, &[]), io.disk)?,
-            is_provisional: io.disk.get(&provisional_key(id)).is_some(),
+
             third_copy: ThirdCopy::open(id, cells, io.disk)?,
             recovery_log: RecoveryLog::open(id, io),
             ..Self::new(id, mates, retained_bytes, io)
-        })
+        };
+        let is_muted = state.past == Past::Missing && Summary::is_coarse(id, io.disk);
+        book.resume(state, io.disk.get(&provisional_key(id)).is_some(), is_muted);
+        Ok(book)
     }
 
     /// A book that has counted nothing.
@@ -221,12 +202,7 @@ impl Book {
             id,
             mates,
             retained_bytes,
-            awaited: BTreeSet::new(),
-            doubted: BTreeSet::new(),
-            past: Past::Unknown,
-            is_muted: false,
-            pact: Pact::None,
-            behind: BTreeSet::new(),
+            keeper: Keeper::default(),
             talks: Talks::new(io),
             third_copy: ThirdCopy::default(),
             recovery_log: None,
@@ -235,7 +211,7 @@ impl Book {
             seal: None,
             folded_doubts: Vector::default(),
             doubts_by_writer: BTreeMap::new(),
-            is_provisional: false,
+
             lost_totals: Vector::default(),
             sending: Sending::default(),
             lacked: None,
@@ -268,7 +244,7 @@ impl Book {
         io.disk.delete_prefix(&doubts_key(self.id, &[]));
         self.folded_marks = Marks::dense();
         (self.folded_totals, self.doubts_by_writer) = Default::default();
-        (self.folded_doubts, self.ahead, self.is_provisional) = Default::default();
+        (self.folded_doubts, self.ahead) = Default::default();
         self.await_mates();
         self.checkpoint(&mut tree.cells, io.disk);
         tree.save(io.disk);
@@ -400,7 +376,7 @@ impl Book {
 
     /// The writer's last run that starts below `place`, of those that nobody need hold any longer.
     pub fn folded_below(&self, writer: WriterId, place: u64) -> Run {
-        if self.is_provisional {
+        if self.is_provisional() {
             Run::default()
         } else {
             self.folded_marks.below(writer, place).run()
@@ -449,7 +425,7 @@ impl Book {
     /// its last `retained` updates.
     pub fn standing(&self, id: BatchId, forked: bool, retained: u64) -> Standing {
         let (writer, mut folded) = (id.writer, self.folded_below(id.writer, id.last));
-        let kept = if self.behind.is_empty() { 0 } else { retained };
+        let kept = if self.behind().is_empty() { 0 } else { retained };
         folded.last = folded.last.saturating_sub(kept);
         let summarized = self.summarized_mark(writer);
         let (applied, skipped) = (self.applied_below(writer, id.last), self.skipped(writer));
@@ -517,7 +493,7 @@ impl Book {
         cells: &mut Cells,
         io: &mut Io,
     ) -> Vec<BatchId> {
-        let may_fold = !self.is_in_doubt() && self.may_fold() && self.talks.pursued.is_empty();
+        let may_fold = self.has_past() && self.is_settled();
         if !may_fold || pending.get(id).is_none() {
             return Vec::new();
         }
@@ -618,12 +594,12 @@ impl Book {
         let ledger = self.id.0.to_be_bytes();
         let totals = self.folded_totals.settle();
         let mut totals = cells.entries(|slot| totals.get(slot));
-        if self.past == Past::Sealed {
+        if self.is_sealed() {
             disk.put(&added_key(self.id), &stored::encode(&totals));
             totals = cells.entries(|slot| self.folded_doubts.get(slot));
             let lost_totals = cells.entries(|slot| self.lost_totals.get(slot));
             disk.put(&lost_totals_key(self.id), &stored::encode(&lost_totals));
-            match self.is_provisional {
+            match self.is_provisional() {
                 true => disk.put(&provisional_key(self.id), &[]),
                 false => disk.delete(&provisional_key(self.id)),
             }
@@ -632,13 +608,12 @@ impl Book {
         if self.lingering.is_empty() {
             self.save_durable_totals(&totals, disk);
         }
-        let (awaited, behind) = (self.awaited.clone(), self.behind.clone());
-        let record = StoredBook { awaited, past: self.past, pact: self.pact, behind, totals };
+        let record = StoredBook { state: self.stored_state(), totals };
         disk.put(&Space::Ledgers.key(&[&ledger]), &stored::encode(&record));
         let Unsaved { spans, batches, .. } = std::mem::take(&mut self.unsaved);
         for (writer, after) in spans {
             self.folded_marks.save(self.id, writer, after, disk);
-            if self.past == Past::Sealed {
+            if self.is_sealed() {
                 let key = doubts_key(self.id, &writer.0);
                 match self.doubts_by_writer.get(&writer) {
                     Some(count) => disk.put(&key, &stored::encode(count)),
@@ -663,7 +638,9 @@ mod tests {
         let mark_key = |ledger: u16| Space::Marks.key(&[&ledger.to_be_bytes(), &writer.0]);
         let old = Mark { seq: 9, chain: 4 };
         for (ledger, past) in [(0_u16, Past::Known), (1, Past::Sealed)] {
-            let record = stored::encode(&StoredBook { past, ..StoredBook::default() });
+            let mut book = StoredBook::default();
+            book.state.past = past;
+            let record = stored::encode(&book);
             disk.put(&Space::Ledgers.key(&[&ledger.to_be_bytes()]), &record);
             disk.put(&mark_key(ledger), &stored::encode(&old));
         }

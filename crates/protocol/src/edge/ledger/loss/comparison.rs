@@ -19,7 +19,7 @@ use crate::{
     EdgeId, Millis, Span, WriterId,
     edge::{
         Io,
-        ledger::{FoldedAnswer, book::Book, book::marks::Marks, book::pending_log::PendingLog},
+        ledger::{Book, Event, FoldedAnswer, Marks, PendingLog},
         tree::Cells,
     },
 };
@@ -37,7 +37,7 @@ pub(in crate::edge::ledger) struct Comparison {
 }
 
 impl Book {
-    pub(in crate::edge::ledger) fn plan_comparison(&mut self) {
+    pub fn plan_comparison(&mut self) {
         self.comparison.due.extend(&self.mates);
     }
 
@@ -47,40 +47,41 @@ impl Book {
 
     /// Begins to cover the mates that are due, and that answer.
     pub(super) fn begin_comparison(&mut self, io: &Io) {
-        let Comparison { due, not_before, at_least } = &mut self.comparison;
-        if self.talks.pursued.is_empty() && self.awaited.is_empty() && *not_before <= io.now {
-            *at_least = Marks::default();
-            let is_due = |mate: &&EdgeId| due.contains(mate) && io.links.is_alive(**mate, io.now);
-            self.talks.pursued.extend(self.mates.iter().filter(is_due));
+        if self.pursued().is_empty()
+            && self.awaited().is_empty()
+            && self.comparison.not_before <= io.now
+        {
+            self.comparison.at_least = Marks::default();
+            for mate in self.mates.clone() {
+                if self.comparison.due.contains(&mate) && io.links.is_alive(mate, io.now) {
+                    self.apply(Event::Pursues(mate));
+                }
+            }
         }
     }
 
     /// Says whether the mate must be asked again, because its answer is short of this keeper's folded
     /// marks. One that has been asked for those lacks the updates, and compares when it has caught up.
-    pub(in crate::edge::ledger) fn must_ask_further(
-        &mut self,
-        mate: EdgeId,
-        ahead: &[(WriterId, Span)],
-    ) -> bool {
-        let Comparison { due, at_least, .. } = &mut self.comparison;
+    pub fn must_ask_further(&mut self, mate: EdgeId, ahead: &[(WriterId, Span)]) -> bool {
+        let Comparison { due, at_least, .. } = &self.comparison;
         let is_new = ahead.iter().any(|&(writer, span)| !at_least.covers(writer, span.run()));
         // Only while it pursues a mate do its own marks stand still.
-        let must_ask = is_new && due.contains(&mate) && self.talks.pursued.contains(&mate);
+        let must_ask = is_new && due.contains(&mate) && self.pursued().contains(&mate);
         if must_ask {
-            at_least.extend(ahead.iter().copied());
+            self.comparison.at_least.extend(ahead.iter().copied());
             self.void_answers();
         }
         must_ask
     }
 
-    pub(in crate::edge::ledger) fn end_comparison(&mut self, mate: EdgeId, now: Millis) {
-        if self.talks.pursued.contains(&mate) && self.comparison.due.remove(&mate) {
+    pub fn end_comparison(&mut self, mate: EdgeId, now: Millis) {
+        if self.pursued().contains(&mate) && self.comparison.due.remove(&mate) {
             self.comparison.not_before = now + PAUSE_MS;
         }
     }
 
     /// Whether some total in a mate's answer is above this keeper's at the same marks.
-    pub(in crate::edge::ledger) fn is_short_of(
+    pub fn is_short_of(
         &self,
         answer: &FoldedAnswer,
         pending: &PendingLog,

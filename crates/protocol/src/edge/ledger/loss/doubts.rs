@@ -17,7 +17,7 @@ use crate::{
     batch::BatchId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book, book::slice::Slice},
+        ledger::{Book, Ledgers, Slice},
         tree::{Cells, Slot, Tree},
     },
     ranges::Runs,
@@ -91,7 +91,7 @@ impl Ledgers {
     ) -> Result<Doubts, Refusal> {
         let book = self.books.get(&ledger).ok_or(Refusal::NotAKeeper(ledger))?;
         let seal = book.seal.as_deref().ok_or(Refusal::NotSealed(ledger))?;
-        if !book.awaited.is_empty() {
+        if !book.awaited().is_empty() {
             return Err(Refusal::CatchingUp);
         }
         let (mut recorded, mut by_writer) =

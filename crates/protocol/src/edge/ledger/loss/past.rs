@@ -11,34 +11,20 @@
 //! cannot account for comes from a mate that knows its past, or from a disk that is gone. Even then
 //! this is a state and not a verdict: a stand-in may yet bring the batches.
 
-use serde::{Deserialize, Serialize};
-
 use super::summary::{Summary, Writers};
 use crate::{
     Storage,
-    edge::{Io, ledger::book::Book, tree::Tree},
+    edge::{
+        Io,
+        ledger::{Book, Event, Past},
+        tree::Tree,
+    },
 };
-
-/// Whether a book goes back to the beginning of its ledger.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::edge::ledger) enum Past {
-    /// The disk was empty, and the edge is catching up.
-    #[default]
-    Unknown,
-    /// Other edges know of more than this book has counted.
-    Missing,
-    /// It has once been short of nothing, or has covered a book that has.
-    Known,
-    /// The seat has just moved here, and the mates have yet to say what they know.
-    Inherited,
-    /// It is [given up](super::sealing). The book counts on from the last summary.
-    Sealed,
-}
 
 impl Book {
     /// Looks into the past of a book whose edge has caught up. Says whether it has just been found.
-    pub(in crate::edge::ledger) fn trace_past(&mut self, tree: &mut Tree, io: &mut Io) -> bool {
-        if self.may_fold() || self.past == Past::Inherited && !self.awaited.is_empty() {
+    pub fn trace_past(&mut self, tree: &mut Tree, io: &mut Io) -> bool {
+        if self.has_past() || self.past() == Past::Inherited && !self.awaited().is_empty() {
             return false;
         }
         let counted = self.counted_totals(&tree.cells);
@@ -46,8 +32,8 @@ impl Book {
         let is_short =
             tree.published(self.id.into()).any(|(slot, total)| total > counted.get(slot))
                 || self.is_short_of_summary(io.disk);
-        if is_short && !self.is_muted && Summary::is_coarse(self.id, io.disk) {
-            self.is_muted = true;
+        let is_muted = is_short && (self.is_muted() || Summary::is_coarse(self.id, io.disk));
+        if is_muted && !self.is_muted() {
             // What it has published so far must outlive a restart.
             tree.save(io.disk);
         }
@@ -58,7 +44,8 @@ impl Book {
             tree.count(self.id.into(), Vec::from_iter(tree.published(self.id.into())).into_iter());
             tree.save(io.disk);
         }
-        self.set_past(if is_short { Past::Missing } else { Past::Known }, tree, io);
+        let event = if is_short { Event::PastMissing { is_muted } } else { Event::PastFound };
+        self.learn_past(event, tree, io);
         !is_short
     }
 
@@ -82,39 +69,21 @@ impl Book {
         }
     }
 
-    pub(in crate::edge::ledger) fn set_past(&mut self, past: Past, tree: &mut Tree, io: &mut Io) {
-        if std::mem::replace(&mut self.past, past) != past {
-            self.is_muted &= past == Past::Missing;
+    pub fn learn_past(&mut self, event: Event, tree: &mut Tree, io: &mut Io) {
+        let before = self.past();
+        self.apply(event);
+        if self.past() != before {
             self.publish_all(tree);
             self.checkpoint(&mut tree.cells, io.disk);
         }
     }
 
-    pub(in crate::edge::ledger) fn may_fold(&self) -> bool {
-        matches!(self.past, Past::Known | Past::Sealed)
-    }
-
     /// What other edges know of and this book lacks, summed over the cells.
-    pub(in crate::edge::ledger) fn uncounted(&self, tree: &Tree) -> u64 {
+    pub fn uncounted(&self, tree: &Tree) -> u64 {
         let counted = self.counted_totals(&tree.cells);
-        let published =
-            tree.published(self.id.into()).filter(|it| it.1 > 0 && self.past != Past::Sealed);
+        let published = tree.published(self.id.into()).filter(|it| it.1 > 0 && !self.is_sealed());
         published
             .map(|(slot, total)| total.saturating_sub(counted.get(slot)))
             .fold(0, u64::saturating_add)
-    }
-
-    pub(in crate::edge::ledger) fn is_publishing(&self) -> bool {
-        matches!(self.past, Past::Missing | Past::Known | Past::Sealed)
-    }
-
-    /// Whether its past is missing, and a mate may have it. What it counts meanwhile hides under the old totals.
-    pub(in crate::edge::ledger) fn awaits_its_past(&self) -> bool {
-        self.past == Past::Missing && !self.awaited.is_empty()
-    }
-
-    /// Whether its past is missing, and no mate has it either.
-    pub(in crate::edge::ledger) fn is_destroyed(&self) -> bool {
-        self.past == Past::Missing && self.awaited.is_empty()
     }
 }

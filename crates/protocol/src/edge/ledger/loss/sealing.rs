@@ -15,7 +15,6 @@ use bytes::Bytes;
 use driftwood_flow::Combine;
 
 use super::{
-    past::Past,
     summary::{Summary, Writers},
     summary_log,
 };
@@ -24,10 +23,7 @@ use crate::{
     batch::BatchId,
     edge::{
         Io,
-        ledger::{
-            Ledgers, book::Book, book::marks::Marks, book::pending_log::PendingLog,
-            book::slice::Slice,
-        },
+        ledger::{Book, Keeper, Ledgers, Marks, Past, PendingLog, Slice},
         tree::{Cells, Entries, Slot, Tree, Vector},
     },
     migration::old_summary::Coverage,
@@ -172,10 +168,10 @@ impl Ledgers {
         disk: &mut dyn Storage,
     ) -> Result<Seals, Refusal> {
         let book = self.books.get_mut(&ledger).ok_or(Refusal::NotAKeeper(ledger))?;
-        if book.past == Past::Sealed {
+        if book.is_sealed() {
             return Ok(Seals::default());
         }
-        let is_empty = book.awaited.is_empty()
+        let is_empty = book.awaited().is_empty()
             && book.folded_marks().is_empty()
             && book.applied_marks().is_empty();
         // A book that is not publishing may not have heard the totals yet.
@@ -183,7 +179,7 @@ impl Ledgers {
             return Err(Refusal::NotDestroyed(ledger));
         }
         book.show_all(tree);
-        let own = book.may_fold().then(|| book.summarize_folded(&mut tree.cells));
+        let own = book.has_past().then(|| book.summarize_folded(&mut tree.cells));
         let summary =
             Summary::load(ledger, 0, disk).into_iter().chain(own).max_by_key(|it| it.updates);
         // A total that this book accounts for hides nothing: the summary or the pending log has its
@@ -191,7 +187,7 @@ impl Ledgers {
         let (counted, mut published) = (book.counted_totals(&tree.cells), Vector::default());
         for (slot, total) in tree.published(ledger.into()) {
             *published.entry(slot) =
-                if book.is_muted || total > counted.get(slot) { total } else { 0 };
+                if book.is_muted() || total > counted.get(slot) { total } else { 0 };
         }
         // The summary's totals go in too, so that they stay if another seal displaces it.
         for (slot, total) in summary.iter().flat_map(|it| tree.cells.resolve(&it.totals)) {
@@ -228,7 +224,7 @@ impl Ledgers {
             // A disk that has turned up after all may have counted more than was published.
             book.publish_all(tree);
             tree.save(io.disk);
-            if book.past == Past::Sealed {
+            if book.is_sealed() {
                 // Two seals have met. What the book has added so far is still distinct updates.
                 book.seal = Some(seal);
                 book.recount(&mut self.pending, tree, io.disk);
@@ -238,7 +234,7 @@ impl Ledgers {
             let successor = book.sealed(seal, &self.pending, &mut tree.cells, io);
             self.books.remove(&ledger).into_iter().for_each(|book| book.erase(io.disk));
             self.withhold_former(ledger, tree, io.disk);
-            self.take_on(successor, Past::Sealed, tree, io);
+            self.take_on(successor, tree, io);
             self.take_summary(ledger, tree, io);
             for id in Vec::from_iter(self.pending.of_ledger(ledger)) {
                 self.ask_afresh(id, tree, io);
@@ -266,12 +262,12 @@ impl Book {
     }
 
     /// Once the keepers have gone on without the summary, its totals cannot be merged with theirs.
-    pub(in crate::edge::ledger) fn wants_summary(&self) -> bool {
-        self.is_provisional && self.lacks_summary()
+    pub fn wants_summary(&self) -> bool {
+        self.is_provisional() && self.lacks_summary()
     }
 
     /// The writer's updates that the seal's summary is known to have.
-    pub(in crate::edge::ledger) fn summarized(&self, writer: WriterId) -> Runs {
+    pub fn summarized(&self, writer: WriterId) -> Runs {
         let Some(seal) = &self.seal else { return Runs::default() };
         let old = Run { after: 0, last: seal.coverage(writer).all_up_to.seq };
         let taken =
@@ -280,7 +276,7 @@ impl Book {
     }
 
     /// The writer's mark in the seal's summary, if that tells it apart.
-    pub(in crate::edge::ledger) fn summarized_mark(&self, writer: WriterId) -> Option<Mark> {
+    pub fn summarized_mark(&self, writer: WriterId) -> Option<Mark> {
         let old = self.seal.as_ref()?.coverage(writer).all_up_to;
         let taken = self.folded_marks().below(writer.of_summary(), 1).end;
         [old, taken].into_iter().find(|mark| mark.seq > 0)
@@ -333,8 +329,8 @@ impl Book {
         io: &mut Io,
     ) -> Self {
         let mut book = Self::new(self.id, self.mates.clone(), self.retained_bytes, io);
-        let is_alive = self.may_fold();
-        book.is_provisional = is_alive || seal.summary.digest().is_some();
+        let is_alive = self.has_past();
+        book.keeper = Keeper::new(Past::Sealed, is_alive || seal.summary.digest().is_some());
         book.seal = Some(seal.clone());
         if is_alive {
             // Devices are told by the seal alone what is in doubt. Which cells the folded updates

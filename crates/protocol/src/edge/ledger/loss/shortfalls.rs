@@ -25,7 +25,7 @@ use crate::{
     LedgerId, OpenError, Storage, Ticket,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book},
+        ledger::{Book, Ledgers},
         roll_call::RollCall,
         tree::{Cells, ClosedSlots, Entries, Node, Slot, Tree},
         tuning::{AGE_MAX_MS, ROUND_MS},
@@ -153,7 +153,7 @@ impl Ledgers {
         if has_lost_changed || self.shortfalls.wariness != before {
             self.shortfalls.save(&mut tree.cells, io.disk);
         }
-        self.books.values_mut().filter(|it| it.may_fold()).for_each(|it| it.begin_comparison(io));
+        self.books.values_mut().filter(|it| it.has_past()).for_each(|it| it.begin_comparison(io));
     }
 
     /// Says whether the lost totals may have changed.
@@ -165,7 +165,8 @@ impl Ledgers {
         io: &mut Io,
     ) -> bool {
         let review = self.shortfalls.review.take();
-        if is_catching_up || self.books.values().any(|it| !it.may_fold() || !it.awaited.is_empty())
+        if is_catching_up
+            || self.books.values().any(|it| !it.has_past() || !it.awaited().is_empty())
         {
             self.shortfalls.wariness.reviews = WARY_REVIEWS * u8::from(!self.books.is_empty());
             return false;

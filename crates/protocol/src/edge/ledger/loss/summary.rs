@@ -15,7 +15,7 @@ use crate::{
     LedgerId, Span, Storage, WriterId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book},
+        ledger::{Book, Ledgers},
         tree::{Cells, Entries, Tree},
     },
     migration::old_summary::{Buckets, OldSummary},
@@ -165,7 +165,7 @@ impl Ledgers {
         let ask = |book: &Book| {
             let updates = match &book.seal {
                 Some(_) => book.wants_summary().then_some(0),
-                None if !book.may_fold() => Some(Summary::most_updates(book.id, disk)),
+                None if !book.has_past() => Some(Summary::most_updates(book.id, disk)),
                 None => is_catching_up
                     .then(|| book.counted_updates().max(Summary::most_updates(book.id, disk))),
             };

@@ -14,15 +14,12 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    past::Past,
-    summary::{Summary, Writers},
-};
+use super::summary::{Summary, Writers};
 use crate::{
     EdgeId, LedgerId, Run, Span, Storage, WriterId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book, book::marks::Marks},
+        ledger::{Book, Ledgers, Marks, Past},
         links::{Neighbours, Session},
         message::{Message, Topic},
         tree::{Cells, Entries, Tree},
@@ -140,7 +137,7 @@ impl Ledgers {
     /// new as the published totals leaves nothing in doubt.
     pub fn send_summaries(&mut self, neighbours: &Neighbours, tree: &mut Tree, io: &mut Io) {
         let round_bytes = self.tuning.log_bytes.div_ceil(256);
-        for book in self.books.values_mut().filter(|book| book.past == Past::Known) {
+        for book in self.books.values_mut().filter(|book| book.past() == Past::Known) {
             let spans = book.folded_marks().len() + book.applied_marks().len();
             let sending = &mut book.sending;
             sending.owed_bytes = sending.owed_bytes.saturating_sub(round_bytes);

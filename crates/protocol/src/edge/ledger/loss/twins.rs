@@ -16,10 +16,7 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{
-            Ledgers, Offered, book::Book, book::pending_log::PendingLog,
-            replication::retry_queue::RetryKind,
-        },
+        ledger::{Book, Ledgers, Offered, PendingLog, RetryKind},
         tree::Tree,
     },
     ranges::Runs,
@@ -63,7 +60,7 @@ impl Body {
 impl Book {
     /// The admitted writes of a batch that are still to be counted, though the book has some of their
     /// stamps. It lacks the stamps `fresh`, whose writes are counted in any case.
-    pub(in crate::edge::ledger) fn uncounted_twins(
+    pub fn uncounted_twins(
         &self,
         (id, updates): (BatchId, &Updates),
         fresh: &Runs,
@@ -99,7 +96,7 @@ impl Book {
 
 impl PendingLog {
     /// A batch, and all that must be folded with it: a twin under folded stamps would no longer count.
-    pub(in crate::edge::ledger) fn with_twins(&self, id: BatchId) -> Vec<BatchId> {
+    pub fn with_twins(&self, id: BatchId) -> Vec<BatchId> {
         let (mut group, mut done) = (vec![id], 0);
         while let Some(&member) = group.get(done).filter(|it| it.digest.is_some()) {
             let counted = self.get(member).into_iter().flat_map(|held| held.counted.iter());

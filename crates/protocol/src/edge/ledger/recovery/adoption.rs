@@ -18,15 +18,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::pact::{Pact, Pledge};
 use crate::{
     EdgeId, LedgerId, Millis, Run, Span, WriterId,
     edge::{
         Io,
-        ledger::{
-            book::Book, book::marks::Marks, book::pending_log::PendingLog, book::slice::Slice,
-            loss::past::Past,
-        },
+        ledger::{Book, Event, Marks, Pact, Past, PendingLog, Pledge, Slice},
         tree::{Cells, Entries, Tree, Vector},
     },
 };
@@ -76,12 +72,7 @@ pub(in crate::edge) struct FoldedAnswer {
 }
 
 impl Book {
-    /// Whether it may lack something that its ledger has folded.
-    pub(in crate::edge::ledger) fn is_in_doubt(&self) -> bool {
-        !self.awaited.is_empty() || self.third_copy.is_awaited
-    }
-
-    pub(in crate::edge::ledger) fn ask(&self) -> FoldedAsk {
+    pub fn ask(&self) -> FoldedAsk {
         let (ledger, generation) = (self.id, self.generation());
         let (digests, mut at_least) =
             (self.folded_marks().digests(), self.comparison.at_least.clone());
@@ -90,7 +81,7 @@ impl Book {
     }
 
     /// A mate may bring more from before a seal than this book has. Then this one must cover it.
-    pub(in crate::edge::ledger) fn await_if_short(
+    pub fn await_if_short(
         &mut self,
         asker: EdgeId,
         ask: &FoldedAsk,
@@ -98,14 +89,13 @@ impl Book {
         io: &mut Io,
     ) {
         let is_short = ask.at_least.iter().any(|(it, span)| !self.has_counted(it, span.run()));
-        let is_sealed_mate = self.past == Past::Sealed && self.mates.contains(&asker);
-        if is_short && is_sealed_mate && self.awaited.insert(asker) {
-            self.loosen_pact();
-            self.checkpoint(cells, io.disk);
+        let is_sealed_mate = self.is_sealed() && self.mates.contains(&asker);
+        if is_short && is_sealed_mate {
+            self.apply_and_save(Event::MayLack(asker), cells, io.disk);
         }
     }
 
-    pub(in crate::edge::ledger) fn answer(
+    pub fn answer(
         &self,
         asker: EdgeId,
         ask: &FoldedAsk,
@@ -136,7 +126,7 @@ impl Book {
             generation: ask.generation,
             ticket: ask.ticket,
             pledge: self.pledge_to(asker),
-            behind: self.behind.clone(),
+            behind: self.behind().clone(),
             differs,
             marks,
             totals,
@@ -145,7 +135,7 @@ impl Book {
             doubts_by_writer,
             applied: self.applied_marks().clone(),
             is_in_doubt: self.is_in_doubt(),
-            past: self.past,
+            past: self.past(),
         }
     }
 
@@ -169,7 +159,7 @@ impl Book {
     }
 
     /// The folded totals, with what the pending log has within `marks`.
-    pub(in crate::edge::ledger) fn totals_at(
+    pub fn totals_at(
         &self,
         marks: &Marks,
         pending: &PendingLog,
@@ -188,12 +178,8 @@ impl Book {
 
     /// Whether this keeper lacks some of a mate's book, and can adopt only the answer to another question. It must
     /// not take the totals that came with this one.
-    pub(in crate::edge::ledger) fn must_ask_again(
-        &mut self,
-        mate: EdgeId,
-        answer: &FoldedAnswer,
-    ) -> bool {
-        if !self.mates.contains(&mate) || !self.lacks_some_of(answer) || self.past == Past::Sealed {
+    pub fn must_ask_again(&mut self, mate: EdgeId, answer: &FoldedAnswer) -> bool {
+        if !self.mates.contains(&mate) || !self.lacks_some_of(answer) || self.is_sealed() {
             return false;
         }
         if self.is_void(answer) || !self.must_cover(mate) {
@@ -206,7 +192,7 @@ impl Book {
     }
 
     /// Takes in a mate's answer.
-    pub(in crate::edge::ledger) fn adopt(
+    pub fn adopt(
         &mut self,
         mate: EdgeId,
         answer: &FoldedAnswer,
@@ -222,7 +208,9 @@ impl Book {
         }
         if self.lacks_some_of(answer) {
             let ahead = self.marks_ahead_of(answer);
-            if std::mem::take(&mut self.is_provisional) && !ahead.is_empty() {
+            let was_provisional = self.is_provisional();
+            self.apply(Event::Confirmed);
+            if was_provisional && !ahead.is_empty() {
                 // The mate has gone on without this book, perhaps from the summary alone.
                 return self.start_afresh(pending, tree, io);
             }
@@ -233,7 +221,7 @@ impl Book {
             }
             io.note("ledgers_adopted");
             self.replace_folded(answer, pending, tree, io);
-        } else if self.may_fold() && answer.past == self.past && !self.is_provisional {
+        } else if self.has_past() && answer.past == self.past() && !self.is_provisional() {
             let ahead = self.marks_ahead_of(answer);
             if self.must_ask_further(mate, &ahead) {
                 return;
@@ -244,7 +232,7 @@ impl Book {
             }
         }
         self.end_comparison(mate, io.now);
-        if self.is_provisional {
+        if self.is_provisional() {
             // The mate is not covered until it has all that this book kept. The next ask tells it so.
             let mut lacked = self.marks_ahead_of(answer);
             lacked.retain(|&(it, mine)| !answer.applied.covers(it, mine.run()));
@@ -254,13 +242,14 @@ impl Book {
         }
         self.ahead = Marks::default();
         if answer.past == Past::Known {
-            self.set_past(Past::Known, tree, io);
+            self.learn_past(Event::PastFound, tree, io);
         }
-        if answer.is_in_doubt && !self.awaited.is_empty() && self.past != Past::Sealed {
+        let are_both_in_doubt = answer.is_in_doubt && !self.awaited().is_empty();
+        if are_both_in_doubt && !self.is_sealed() {
             self.begin_recovery_log(io);
         }
-        if answer.is_in_doubt && !self.awaited.is_empty() && self.doubted.insert(mate) {
-            self.third_copy.is_awaited = true;
+        if are_both_in_doubt && !self.doubted().contains(&mate) {
+            self.apply(Event::MateInDoubt(Some(mate)));
             self.await_mates();
         }
         let marks = answer.applied.iter().map(|(writer, span)| (writer, span.run())).collect();
@@ -274,12 +263,11 @@ impl Book {
     /// But if two keepers may have lost their disks, a third copy that [comes late](super::late_copy) is
     /// taken while all the mates answer.
     pub(super) fn may_adopt_given_up(&self, io: &Io) -> bool {
-        let is_settled = !self.is_in_doubt() && self.talks.pursued.is_empty();
-        let may_have_lost = (!self.doubted.is_empty() || self.recovery_log.is_some())
-            && self.pact == Pact::None
+        let may_have_lost = (!self.doubted().is_empty() || self.recovery_log.is_some())
+            && self.pact() == Pact::None
             && self.mates.iter().all(|&mate| io.links.is_fresh(mate, io.now));
         let is_free = self.mates.len() < 2 || may_have_lost;
-        is_settled && (self.past == Past::Known && is_free || self.is_destroyed())
+        self.is_settled() && (self.past() == Past::Known && is_free || self.is_destroyed())
     }
 
     /// Takes in the answer of such an edge.
@@ -364,15 +352,14 @@ impl Book {
     }
 
     /// Has every mate asked afresh. Answers that are on their way no longer count.
-    pub(in crate::edge::ledger) fn await_mates(&mut self) {
-        self.awaited.extend(&self.mates);
+    pub fn await_mates(&mut self) {
+        self.mates.clone().into_iter().for_each(|mate| self.apply(Event::MayLack(mate)));
         self.closing.clear();
-        self.loosen_pact();
         self.void_answers();
     }
 
     /// Finishes with the mates that are now covered, and says whether there were any.
-    pub(in crate::edge::ledger) fn close(&mut self, cells: &mut Cells, io: &mut Io) -> bool {
+    pub fn close(&mut self, cells: &mut Cells, io: &mut Io) -> bool {
         let mut has_covered = false;
         // One at a time, since each may void the other's pledge.
         for mate in Vec::from_iter(self.closing.keys().copied()) {
@@ -388,7 +375,10 @@ impl Book {
                 self.closing.insert(mate, closing);
             }
         }
-        let is_confirmed = self.awaited.is_empty() && std::mem::take(&mut self.is_provisional);
+        let is_confirmed = self.awaited().is_empty() && self.is_provisional();
+        if is_confirmed {
+            self.apply(Event::Confirmed);
+        }
         if has_covered || is_confirmed {
             self.checkpoint(cells, io.disk);
         }
@@ -396,13 +386,13 @@ impl Book {
     }
 
     fn must_cover(&self, mate: EdgeId) -> bool {
-        self.awaited.contains(&mate)
-            || self.talks.pursued.contains(&mate)
-            || self.pact == Pact::Pledged(mate)
+        self.awaited().contains(&mate)
+            || self.pursued().contains(&mate)
+            || self.pact() == Pact::Pledged(mate)
     }
 
     /// The mates to cover that have not given a usable answer lately.
-    pub(in crate::edge::ledger) fn to_ask(&self) -> impl Iterator<Item = EdgeId> {
+    pub fn to_ask(&self) -> impl Iterator<Item = EdgeId> {
         let is_due = |&mate: &EdgeId| self.must_cover(mate) && !self.closing.contains_key(&mate);
         self.mates.iter().copied().filter(is_due)
     }

@@ -15,9 +15,7 @@ use crate::{
     EdgeId, Layout, LedgerId, Millis, Run, Span, WriterId,
     edge::{
         Io,
-        ledger::{
-            FoldedAnswer, FoldedAsk, Ledgers, book::Book, book::marks::Marks, loss::past::Past,
-        },
+        ledger::{Book, FoldedAnswer, FoldedAsk, Ledgers, Marks},
         message::Message,
         tree::Tree,
         tuning::RETRY_MS,
@@ -110,9 +108,9 @@ impl Ledgers {
             }
         }
         self.withhold_former(ledger, tree, io.disk);
-        match book.past {
-            Past::Sealed => book.erase(io.disk),
-            _ => _ = self.given_up.insert(ledger, book.into()),
+        match book.is_sealed() {
+            true => book.erase(io.disk),
+            false => _ = self.given_up.insert(ledger, book.into()),
         }
     }
 

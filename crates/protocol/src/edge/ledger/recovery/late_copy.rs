@@ -14,10 +14,7 @@ use crate::{
     batch::BatchId,
     edge::{
         Io,
-        ledger::{
-            FoldedAnswer, Ledgers,
-            book::{Book, pending_log::PendingLog, slice::Slice},
-        },
+        ledger::{Book, FoldedAnswer, Ledgers, PendingLog, Slice},
         roll_call::RollCall,
         tree::{Cells, Vector},
     },
@@ -85,11 +82,7 @@ impl Book {
     }
 
     /// Adds batches that a checkpoint is about to erase.
-    pub(in crate::edge::ledger) fn extend_recovery_log(
-        &mut self,
-        folded: &[BatchId],
-        disk: &mut dyn Storage,
-    ) {
+    pub fn extend_recovery_log(&mut self, folded: &[BatchId], disk: &mut dyn Storage) {
         let Some(log) = self.recovery_log.as_mut().filter(|_| !folded.is_empty()) else { return };
         for &id in folded {
             let Some(batch) = PendingLog::load(id, disk) else { continue };

@@ -6,16 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{
-    given_up::GivenUp,
-    pact::{Pact, Talks},
-};
+use super::{given_up::GivenUp, pact::Talks};
 use crate::{
     EdgeId, Layout, LedgerCopy, LedgerId,
     batch::BatchId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book, loss::past::Past, replication::retry_queue::RetryKind},
+        ledger::{Book, Event, Keeper, Ledgers, Past, RetryKind},
         links::Neighbours,
         repair::Health,
         tree::Tree,
@@ -52,7 +49,8 @@ impl Ledgers {
             if let Some(GivenUp { book: old, .. }) = self.given_up.remove(&ledger) {
                 book.inherit(old);
             }
-            self.take_on(book, Past::Inherited, tree, io);
+            book.keeper = Keeper::new(Past::Inherited, false);
+            self.take_on(book, tree, io);
         }
         self.retry_queues.clear();
         self.offers.clear();
@@ -81,13 +79,12 @@ impl Ledgers {
     pub(in crate::edge::ledger) fn take_on(
         &mut self,
         mut book: Book,
-        past: Past,
         tree: &mut Tree,
         io: &mut Io,
     ) {
         io.note("ledgers_taken_on");
         let ledger = book.id;
-        book.past = past;
+
         book.await_mates();
         book.recount(&mut self.pending, tree, io.disk);
         book.checkpoint(&mut tree.cells, io.disk);
@@ -115,37 +112,28 @@ impl Ledgers {
     pub fn speaks_for(&self, ledger: LedgerId) -> bool {
         self.books
             .get(&ledger)
-            .is_some_and(|book| book.past != Past::Inherited && !book.wants_summary())
+            .is_some_and(|book| book.past() != Past::Inherited && !book.wants_summary())
     }
 
     pub fn copies(&self) -> BTreeMap<LedgerId, LedgerCopy> {
-        let copy = |book: &Book| match (
-            book.past,
-            book.awaited.is_empty() && book.behind.is_empty() && book.talks.pursued.is_empty(),
-        ) {
-            (Past::Known | Past::Sealed, _) if book.refill.has_gaps() => LedgerCopy::Unconfirmed,
-            (Past::Known | Past::Missing | Past::Sealed, true) => LedgerCopy::Whole,
-            (Past::Known | Past::Sealed, false) => LedgerCopy::Unconfirmed,
-            _ => LedgerCopy::Empty,
-        };
-        self.books.values().map(|book| (book.id, copy(book))).collect()
+        self.books.values().map(|book| (book.id, book.copy())).collect()
     }
 
     /// Says in `health` what each book is worth to a repair.
     pub fn describe_books(&self, health: &mut Health) {
-        let copied = self.books.values().filter(|book| book.may_fold());
-        health.copied = copied.clone().map(|book| book.id).collect();
-        health.sound = copied.filter(|it| it.awaited.is_empty()).map(|book| book.id).collect();
-        let whole = self.copies().into_iter().filter(|&(_, copy)| copy == LedgerCopy::Whole);
-        health.whole = whole.map(|(ledger, _)| ledger).collect();
+        let such = |test: fn(&Book) -> bool| self.books.values().filter(move |it| test(it));
+        health.copied = such(Book::has_past).map(|it| it.id).collect();
+        health.sound =
+            such(|it| it.has_past() && it.awaited().is_empty()).map(|it| it.id).collect();
+        health.whole = such(|it| it.copy() == LedgerCopy::Whole).map(|it| it.id).collect();
     }
 
     /// Has each book of three keepers that awaits only `mate`, which has never run, do without it.
     pub fn stop_awaiting(&mut self, mate: EdgeId, tree: &mut Tree, io: &mut Io) {
-        for book in self.books.values_mut().filter(|it| it.mates.len() == 2 && it.may_fold()) {
-            if book.awaited.len() == 1 && book.awaited.remove(&mate) {
+        for book in self.books.values_mut().filter(|it| it.mates.len() == 2 && it.has_past()) {
+            if book.awaited().iter().eq([&mate]) {
                 io.note("unstarted_keepers_left_out");
-                book.checkpoint(&mut tree.cells, io.disk);
+                book.apply_and_save(Event::Covered(mate, None), &mut tree.cells, io.disk);
             }
         }
     }
@@ -182,6 +170,16 @@ impl Ledgers {
 }
 
 impl Book {
+    fn copy(&self) -> LedgerCopy {
+        let is_level =
+            [self.awaited(), self.behind(), self.pursued()].iter().all(|it| it.is_empty());
+        match self.has_past() {
+            true if self.refill.has_gaps() || !is_level => LedgerCopy::Unconfirmed,
+            _ if is_level && self.is_publishing() => LedgerCopy::Whole,
+            _ => LedgerCopy::Empty,
+        }
+    }
+
     fn change_mates(
         &mut self,
         mates: Vec<EdgeId>,
@@ -195,8 +193,9 @@ impl Book {
             return;
         }
         // A pact is between two of three. Its partner can get no more evidence in the old era.
-        (self.pact, self.talks) = (Pact::None, Talks::new(io));
-        self.behind.retain(|mate| self.mates.contains(mate));
+        let is_in_doubt = is_in_doubt || !self.awaited().is_empty();
+        self.apply(Event::Reseated);
+        self.talks = Talks::new(io);
         if !was_short {
             self.presume_bare();
         } else if !self.folded_marks().is_empty() {
@@ -204,8 +203,7 @@ impl Book {
             self.leave_behind(self.mates.clone().into_iter().filter(|it| !before.contains(it)));
         }
         self.closing.clear();
-        if is_in_doubt || !self.awaited.is_empty() {
-            self.awaited.clear();
+        if is_in_doubt {
             self.await_mates();
         }
         self.checkpoint(&mut tree.cells, io.disk);

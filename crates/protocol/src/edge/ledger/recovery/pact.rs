@@ -10,15 +10,13 @@
 //!
 //! Cost: no message while all three answer. The third is *behind* until it has adopted their state.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 use crate::{
     EdgeId, Millis,
     edge::{
         Io,
-        ledger::{book::Book, loss::past::Past},
+        ledger::{Book, Event, Pact, Pledge},
         message::Message,
         tree::Cells,
         tuning::{RETRY_MS, SILENCE_MS},
@@ -29,26 +27,6 @@ use crate::{
 const HESITATION_MS: u64 = 200;
 /// After which a pair folds however little has piled up.
 const PATIENCE_MS: u64 = 10 * 60 * 1000;
-
-/// A keeper's side of a pact with one mate, its partner.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(in crate::edge::ledger) enum Pact {
-    #[default]
-    None,
-    /// It makes no other pact, and has yet to cover its partner.
-    Pledged(EdgeId),
-    /// It may fold on its partner's word alone.
-    Bound(EdgeId),
-    /// It is pledged only until it knows that its partner is not bound.
-    Ending(EdgeId),
-}
-
-/// What an answer promises its asker.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(in crate::edge::ledger) enum Pledge {
-    Pledged,
-    Bound,
-}
 
 /// What mates say about a pact. Each is repeated until it has had its effect.
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +42,7 @@ pub(in crate::edge) enum PactMessage {
 }
 
 /// The part of a pact that is forgotten at a start.
+#[derive(Default)]
 pub(in crate::edge::ledger) struct Talks {
     /// Pledges and partings count only if they echo this. It changes with the pact.
     pub ticket: u64,
@@ -71,10 +50,7 @@ pub(in crate::edge::ledger) struct Talks {
     pub behind_ticket: u64,
     /// The ticket of each mate that has said that this keeper is behind.
     told: BTreeMap<EdgeId, u64>,
-    /// The mates that it has yet to cover, for that or for a
-    /// [comparison](crate::edge::ledger::loss::comparison). It has lost nothing, so it is not in
-    /// doubt.
-    pub pursued: BTreeSet<EdgeId>,
+
     /// From when it wishes for a pact, if one mate stays silent.
     wish_at: Option<Millis>,
     speak_at: Millis,
@@ -85,63 +61,51 @@ pub(in crate::edge::ledger) struct Talks {
     earlier_arrivals: Option<u64>,
 }
 
-impl Pact {
-    pub fn partner(self) -> Option<EdgeId> {
-        match self {
-            Self::None => None,
-            Self::Pledged(mate) | Self::Bound(mate) | Self::Ending(mate) => Some(mate),
-        }
-    }
-}
-
 impl Talks {
     pub fn new(io: &mut Io) -> Self {
         Self {
             ticket: io.links.nonce(),
             behind_ticket: io.links.nonce(),
-            told: BTreeMap::new(),
-            pursued: BTreeSet::new(),
-            wish_at: None,
+
             // Until then a mate may seem silent only because this edge has just started.
             speak_at: io.now + SILENCE_MS,
-            is_pressed: false,
-            earlier_arrivals: None,
+            ..Self::default()
         }
     }
 }
 
 impl Book {
     /// The mate on whose word alone this keeper folds now.
-    pub(in crate::edge::ledger) fn sole_witness(&self) -> Option<EdgeId> {
-        match self.pact {
+    pub fn sole_witness(&self) -> Option<EdgeId> {
+        match self.pact() {
             Pact::Bound(partner) if self.talks.is_pressed => Some(partner),
             _ => None,
         }
     }
 
     /// The mate without which this keeper folds now.
-    pub(in crate::edge::ledger) fn left_out(&self) -> Option<EdgeId> {
+    pub fn left_out(&self) -> Option<EdgeId> {
         let partner = self.sole_witness()?;
         self.mates.iter().copied().find(|&mate| mate != partner)
     }
 
     /// Whether the other mate may be bound to this keeper, and so vouch for it without `edge`.
-    pub(in crate::edge::ledger) fn has_left_out(&self, edge: EdgeId) -> bool {
+    pub fn has_left_out(&self, edge: EdgeId) -> bool {
         let bound = self.closing.iter().filter(|(_, it)| it.pledge == Some(Pledge::Bound));
-        let mut partners = bound.map(|(&mate, _)| mate).chain(self.pact.partner());
+        let mut partners = bound.map(|(&mate, _)| mate).chain(self.pact().partner());
         self.mates.contains(&edge) && partners.any(|partner| partner != edge)
     }
 
     /// Whether `mate` may fold on this keeper's word. One that is behind may not: what it folded would not
     /// merge with the [third copy](super::third_copy).
-    pub(in crate::edge::ledger) fn gives_evidence_to(&self, mate: EdgeId) -> bool {
+    pub fn gives_evidence_to(&self, mate: EdgeId) -> bool {
         !self.is_in_doubt()
-            && !self.behind.contains(&mate)
-            && self.pact.partner().is_none_or(|partner| partner == mate)
+            && !self.behind().contains(&mate)
+            && self.pact().partner().is_none_or(|partner| partner == mate)
     }
 
     pub(super) fn pledge_to(&self, mate: EdgeId) -> Option<Pledge> {
-        match self.pact {
+        match self.pact() {
             Pact::Pledged(it) if it == mate && !self.is_in_doubt() => Some(Pledge::Pledged),
             Pact::Bound(it) if it == mate => Some(Pledge::Bound),
             _ => None,
@@ -150,50 +114,32 @@ impl Book {
 
     /// This keeper has counted all that `mate` had when it gave `pledge`, or gave none.
     pub(super) fn on_covered(&mut self, mate: EdgeId, pledge: Option<Pledge>, io: &mut Io) {
-        self.awaited.remove(&mate);
-        if self.talks.pursued.remove(&mate)
-            && let Some(&ticket) = self.talks.told.get(&mate)
+        if let Some(&ticket) = self.talks.told.get(&mate).filter(|_| self.pursued().contains(&mate))
         {
             self.say(mate, PactMessage::Covered(ticket), io);
         }
-        let is_pledged = self.pact == Pact::Pledged(mate);
-        match pledge {
-            Some(Pledge::Bound) if is_pledged || self.pact == Pact::None => {
-                if !std::mem::take(&mut self.awaited).is_empty() {
-                    io.note("keepers_vouched_for");
-                }
-                self.third_copy.is_awaited = false;
-                self.set_pact(Pact::Bound(mate));
-            }
-            Some(Pledge::Pledged) if is_pledged && !self.is_in_doubt() => {
-                io.note("pacts_made");
-                self.set_pact(Pact::Bound(mate));
-            }
-            _ if is_pledged => self.set_pact(Pact::Ending(mate)),
-            _ => {}
-        }
-    }
-
-    /// A keeper in doubt may lack something, so it must earn its bond again.
-    pub(in crate::edge::ledger) fn loosen_pact(&mut self) {
-        if let Pact::Bound(partner) = self.pact {
-            self.set_pact(Pact::Pledged(partner));
+        let (pact, awaits_others) = (self.pact(), self.awaited().iter().any(|&it| it != mate));
+        self.apply(Event::Covered(mate, pledge));
+        if awaits_others && self.awaited().is_empty() {
+            io.note("keepers_vouched_for");
+        } else if pledge == Some(Pledge::Pledged)
+            && self.pact() != pact
+            && self.pact() == Pact::Bound(mate)
+        {
+            io.note("pacts_made");
         }
     }
 
     /// Pledges that were given before now no longer count.
-    pub(in crate::edge::ledger) fn void_pledges(&mut self) {
+    pub fn void_pledges(&mut self) {
         self.talks.ticket = self.talks.ticket.wrapping_add(1);
         self.closing.retain(|_, closing| closing.pledge.is_none());
     }
 
     /// Notes that the folded part now holds something that `mates` may lack.
-    pub(in crate::edge::ledger) fn leave_behind(
-        &mut self,
-        mates: impl IntoIterator<Item = EdgeId>,
-    ) {
+    pub fn leave_behind(&mut self, mates: impl IntoIterator<Item = EdgeId>) {
         for mate in mates {
-            self.behind.insert(mate);
+            self.apply(Event::FoldedWithout(mate));
             self.talks.behind_ticket = self.talks.behind_ticket.wrapping_add(1);
         }
     }
@@ -202,23 +148,27 @@ impl Book {
     ///
     /// The third keeper may have folded any batch from before the pact, so the pair begins with all of
     /// those at once. `can_fold` says whether it could, of the batches that came before so many.
-    pub(in crate::edge::ledger) fn mind_pact(
+    pub fn mind_pact(
         &mut self,
         is_full: bool,
         (arrivals, can_fold): (u64, impl Fn(EdgeId, u64) -> bool),
         cells: &mut Cells,
         io: &mut Io,
     ) -> bool {
-        let pursued = self.talks.pursued.extract_if(.., |&mate| !io.links.is_alive(mate, io.now));
-        let has_given_up = pursued.map(|mate| self.talks.told.remove(&mate)).count() > 0;
+        let silent =
+            self.pursued().iter().copied().filter(|&mate| !io.links.is_alive(mate, io.now));
+        let silent = Vec::from_iter(silent);
+        for &mate in &silent {
+            self.apply(Event::MateFellSilent(mate));
+            self.talks.told.remove(&mate);
+        }
 
         let wish = self.wish(io);
         self.talks.wish_at = wish.map(|_| self.talks.wish_at.unwrap_or(io.now + HESITATION_MS));
-        if let Pact::Pledged(partner) | Pact::Bound(partner) = self.pact
+        if let Pact::Pledged(partner) | Pact::Bound(partner) = self.pact()
             && self.mates.iter().any(|&mate| mate != partner && io.links.is_alive(mate, io.now))
         {
-            self.set_pact(Pact::Ending(partner));
-            self.checkpoint(cells, io.disk);
+            self.apply_and_save(Event::Parting(partner), cells, io.disk);
         }
         if self.talks.speak_at <= io.now {
             self.speak(wish, io);
@@ -226,84 +176,76 @@ impl Book {
         let is_overdue = self.talks.wish_at.is_some_and(|since| since + PATIENCE_MS <= io.now);
         let was_folding = self.sole_witness().is_some();
         // A sealed book gets no third copy, so its batches stay on their third disks. It has no new writers.
-        let is_due =
-            (is_full || is_overdue || !self.behind.is_empty()) && self.past != Past::Sealed;
-        if let Pact::Bound(partner) = self.pact {
+        let is_due = (is_full || is_overdue || !self.behind().is_empty()) && !self.is_sealed();
+        if let Pact::Bound(partner) = self.pact() {
             let earlier = self.talks.earlier_arrivals.get_or_insert(arrivals);
             if is_due && *earlier > 0 && can_fold(partner, *earlier) {
                 *earlier = 0;
             }
         }
         self.talks.is_pressed = is_due && self.talks.earlier_arrivals == Some(0);
-        has_given_up || !was_folding && self.sole_witness().is_some()
+        !silent.is_empty() || !was_folding && self.sole_witness().is_some()
     }
 
-    pub(in crate::edge::ledger) fn on_pact_message(
+    pub fn on_pact_message(
         &mut self,
         mate: EdgeId,
         message: PactMessage,
         cells: &mut Cells,
         io: &mut Io,
     ) {
-        let before = (self.pact, self.behind.len());
         match message {
-            PactMessage::Wish if self.pact == Pact::None && self.wish(io) == Some(mate) => {
-                self.set_pact(Pact::Pledged(mate));
+            PactMessage::Wish if self.pact() == Pact::None && self.wish(io) == Some(mate) => {
+                self.apply_and_save(Event::Wished(mate), cells, io.disk);
                 self.say(mate, PactMessage::Wish, io);
             }
             PactMessage::Parting(ticket) => {
-                match self.pact {
-                    Pact::Ending(it) if it == mate => {}
-                    pact if pact.partner() == Some(mate) => self.set_pact(Pact::Ending(mate)),
-                    _ => self.void_pledges(),
+                match self.pact().partner() == Some(mate) {
+                    true => self.apply_and_save(Event::Parting(mate), cells, io.disk),
+                    false => self.void_pledges(),
                 }
                 self.say(mate, PactMessage::Parted(ticket), io);
             }
-            PactMessage::Parted(ticket)
-                if self.pact == Pact::Ending(mate) && ticket == self.talks.ticket =>
-            {
-                self.set_pact(Pact::None);
+            PactMessage::Parted(ticket) if ticket == self.talks.ticket => {
+                self.apply_and_save(Event::Parted(mate), cells, io.disk);
             }
             PactMessage::YouAreBehind(ticket)
                 if self.talks.told.insert(mate, ticket) != Some(ticket) =>
             {
                 io.note("keepers_left_behind");
-                self.talks.pursued.insert(mate);
+                self.apply(Event::Pursues(mate));
                 self.closing.remove(&mate);
                 self.void_answers();
             }
-            PactMessage::YouAreBehind(ticket) if !self.talks.pursued.contains(&mate) => {
+            PactMessage::YouAreBehind(ticket) if !self.pursued().contains(&mate) => {
                 self.say(mate, PactMessage::Covered(ticket), io);
             }
             PactMessage::Covered(ticket) if ticket == self.talks.behind_ticket => {
-                self.behind.remove(&mate);
+                self.apply_and_save(Event::MateCaughtUp(mate), cells, io.disk);
             }
             _ => {}
-        }
-        if (self.pact, self.behind.len()) != before {
-            self.checkpoint(cells, io.disk);
         }
     }
 
     /// The one mate that answers, if the other does not and this keeper is free to pledge.
     fn wish(&self, io: &Io) -> Option<EdgeId> {
         let [first, second] = self.mates[..] else { return None };
-        let is_whole = !self.is_in_doubt() && self.may_fold();
+
         match [first, second].map(|mate| io.links.is_alive(mate, io.now)) {
-            [true, false] if is_whole => Some(first),
-            [false, true] if is_whole => Some(second),
+            [true, false] if self.is_whole() => Some(first),
+            [false, true] if self.is_whole() => Some(second),
             _ => None,
         }
     }
 
     fn speak(&mut self, wish: Option<EdgeId>, io: &mut Io) {
         let wish = wish.filter(|_| self.talks.wish_at.is_some_and(|at| at <= io.now));
-        let about_pact = match self.pact {
+        let about_pact = match self.pact() {
             Pact::None | Pact::Pledged(_) => wish.map(|mate| (mate, PactMessage::Wish)),
             Pact::Bound(_) => None,
             Pact::Ending(partner) => Some((partner, PactMessage::Parting(self.talks.ticket))),
         };
-        let behind = self.behind.iter().filter(|&&mate| io.links.is_alive(mate, io.now));
+        let behind = self.behind().iter().filter(|&&mate| io.links.is_alive(mate, io.now));
         let behind =
             behind.map(|&mate| (mate, PactMessage::YouAreBehind(self.talks.behind_ticket)));
         for (mate, message) in Vec::from_iter(about_pact.into_iter().chain(behind)) {
@@ -312,9 +254,8 @@ impl Book {
         }
     }
 
-    /// A checkpoint must follow.
-    fn set_pact(&mut self, pact: Pact) {
-        self.pact = pact;
+    /// The pact has changed.
+    pub fn restart_talks(&mut self) {
         self.void_pledges();
         self.talks.speak_at = 0;
         (self.talks.is_pressed, self.talks.earlier_arrivals) = (false, None);

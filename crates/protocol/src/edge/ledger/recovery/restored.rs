@@ -7,7 +7,7 @@ use crate::{
     charter::Seals,
     edge::{
         Counts, Io,
-        ledger::{Book, Ledgers, Past, PendingLog},
+        ledger::{Book, Ledgers, PendingLog},
         links::Links,
         tree::Tree,
     },
@@ -25,7 +25,7 @@ pub(in crate::edge) fn count_stored(
     let mut pending = PendingLog::open(io.disk, io.now)?;
     let seal = Ledgers::decode_seals(seals, &BTreeMap::new(), &mut tree.cells).remove(&ledger);
     let mut book = Book::open(ledger, Vec::new(), 0, &mut tree.cells, io)?;
-    book.seal = seal.clone().filter(|_| book.past == Past::Sealed);
+    book.seal = seal.clone().filter(|_| book.is_sealed());
     book.recount(&mut pending, tree, io.disk);
     tree.count(ledger.into(), seal.iter().flat_map(|seal| seal.published.iter()));
     Ok(())

@@ -9,7 +9,7 @@
 use crate::{
     LedgerId, Storage, Updates,
     batch::{Batch, BatchId, Stamps},
-    edge::ledger::{book::Book, book::pending_log::PendingLog},
+    edge::ledger::{Book, PendingLog},
     storage::{Space, require},
     stored,
 };
@@ -45,12 +45,8 @@ pub(super) fn decode(record: &[u8]) -> Option<(Batch, Updates)> {
 impl Book {
     /// Adds batches that a checkpoint is about to erase, or empties the retained log if no mate is
     /// behind.
-    pub(in crate::edge::ledger) fn update_retained(
-        &self,
-        folded: &[BatchId],
-        disk: &mut dyn Storage,
-    ) {
-        if self.behind.is_empty() {
+    pub fn update_retained(&self, folded: &[BatchId], disk: &mut dyn Storage) {
+        if self.behind().is_empty() {
             return disk.delete_prefix(&key(self.id, &[]));
         }
         let record = disk.get(&key(self.id, WEIGHT));
@@ -69,7 +65,7 @@ impl Book {
     }
 
     /// Takes the retained log off the disk.
-    pub(in crate::edge::ledger) fn take_retained(&self, disk: &mut dyn Storage) -> Vec<Batch> {
+    pub fn take_retained(&self, disk: &mut dyn Storage) -> Vec<Batch> {
         let mut batches = Vec::new();
         disk.scan(&key(self.id, BATCHES), &mut |_, record| {
             batches.push(decode(record).map(|(batch, _)| batch))

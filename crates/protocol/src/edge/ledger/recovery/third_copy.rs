@@ -16,10 +16,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use super::{
-    given_up::{Copied, GivenUp, MarksMessage},
-    pact::Pact,
-};
+use super::given_up::{Copied, GivenUp, MarksMessage};
 use crate::{
     EdgeId, Layout, LedgerId, Millis, OpenError, Storage,
     batch::BatchId,
@@ -27,9 +24,7 @@ use crate::{
     edge::{
         Io,
         ledger::{
-            FoldedAnswer, FoldedAsk, Ledgers,
-            book::{Book, CHECKPOINT_MS, marks::Marks, pending_log::PendingLog},
-            loss::past::Past,
+            Book, CHECKPOINT_MS, Event, FoldedAnswer, FoldedAsk, Ledgers, Marks, Pact, PendingLog,
         },
         links::Session,
         message::{Message, Topic},
@@ -61,9 +56,7 @@ pub(in crate::edge::ledger) struct ThirdCopy {
     failures: BTreeMap<EdgeId, u32>,
     /// The outsiders that have a book which this one cannot cover.
     diverged: Vec<EdgeId>,
-    /// Two keepers may have lost their disks. This one is in doubt until its edge has caught up.
-    pub is_awaited: bool,
-    /// The copies that have come meanwhile.
+    /// The copies that have come while this keeper is in doubt.
     offered: BTreeMap<EdgeId, FoldedAnswer>,
     /// The folded totals when the book was last not bare. They may leave the edge though it is bare now.
     pub durable_totals: Vector<u64>,
@@ -130,22 +123,18 @@ impl FoldedAsk {
 
 impl Book {
     /// Whether fewer than three keepers are known to have the folded part. No pair folds a sealed one.
-    pub(in crate::edge::ledger) fn is_short(&self) -> bool {
-        1 + self.mates.len() < DISKS + self.behind.len() && self.past != Past::Sealed
+    pub fn is_short(&self) -> bool {
+        1 + self.mates.len() < DISKS + self.behind().len() && !self.is_sealed()
     }
 
     /// How many keepers must have a batch before it is folded.
-    pub(in crate::edge::ledger) fn folding_keepers(&self) -> usize {
+    pub fn folding_keepers(&self) -> usize {
         if self.sole_witness().is_some() { 2 } else { 1 + self.mates.len() }
     }
 
     /// Part of each checkpoint, whose folded `totals` these are.
-    pub(in crate::edge::ledger) fn save_durable_totals(
-        &mut self,
-        totals: &Entries,
-        disk: &mut dyn Storage,
-    ) {
-        let may_be_short = self.is_short() || self.pact != Pact::None && self.past != Past::Sealed;
+    pub fn save_durable_totals(&mut self, totals: &Entries, disk: &mut dyn Storage) {
+        let may_be_short = self.is_short() || self.pact() != Pact::None && !self.is_sealed();
         if may_be_short && self.bare_from().is_none() {
             self.third_copy.durable_totals = self.folded_totals();
             disk.put(&durable_totals_key(self.id), &stored::encode(totals));
@@ -157,21 +146,21 @@ impl Book {
     }
 
     /// For when nothing is known of other copies of the folded part.
-    pub(in crate::edge::ledger) fn presume_bare(&mut self) {
+    pub fn presume_bare(&mut self) {
         if self.is_short() && !self.folded_marks().is_empty() {
             self.third_copy.note_bare(0);
         }
     }
 
     /// The first barrier whose totals must wait for a copy.
-    pub(in crate::edge::ledger) fn bare_from(&self) -> Option<u64> {
+    pub fn bare_from(&self) -> Option<u64> {
         let ThirdCopy { sent, bare_from, .. } = &self.third_copy;
         let in_sent = sent.as_ref().and_then(|it| it.bare_from);
         in_sent.into_iter().chain(*bare_from).min().filter(|_| self.is_short())
     }
 
     /// Whether a holder's copy has all of a batch.
-    pub(in crate::edge::ledger) fn has_copied(&self, id: BatchId) -> bool {
+    pub fn has_copied(&self, id: BatchId) -> bool {
         self.third_copy.kept.as_ref().is_some_and(|it| it.marks.covers(id.writer, id.run()))
     }
 }
@@ -401,15 +390,16 @@ impl Ledgers {
         io: &mut Io,
     ) -> Vec<LedgerId> {
         let mut settled = Vec::new();
-        for book in self.books.values_mut().filter(|it| it.awaited.is_empty()) {
+        for book in self.books.values_mut().filter(|it| it.awaited().is_empty()) {
             let mut copies = Vec::from_iter(std::mem::take(&mut book.third_copy.offered));
-            if !std::mem::take(&mut book.third_copy.is_awaited) {
+            if !book.is_in_doubt() {
                 continue;
             }
+            book.apply(Event::HeardCopies);
             copies.sort_by_cached_key(|(_, it)| {
                 Reverse(it.marks.iter().map(|(_, span)| u128::from(span.run().len())).sum::<u128>())
             });
-            copies.retain(|_| book.past != Past::Sealed);
+            copies.retain(|_| !book.is_sealed());
             for (holder, copy) in copies {
                 book.refill.hear_former_keeper(holder, io.now);
                 book.adopt_covering(copy, &mut self.pending, tree, io);

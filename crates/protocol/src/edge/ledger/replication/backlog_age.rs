@@ -51,7 +51,7 @@ impl Ledgers {
     }
 
     fn has_folded_without(&self, mate: EdgeId) -> bool {
-        self.books.values().any(|book| book.mates.contains(&mate) && book.behind.contains(&mate))
+        self.books.values().any(|book| book.mates.contains(&mate) && book.behind().contains(&mate))
     }
 
     /// The arrival of the oldest batch that `keeper` has not confirmed. A carrier owes it to only one keeper.

@@ -11,7 +11,7 @@ use crate::{
     batch::BatchId,
     edge::{
         Io,
-        ledger::{Ledgers, book::Book, book::pending_log::PendingLog, loss::past::Past},
+        ledger::{Book, Ledgers, Past, PendingLog},
     },
     storage::{Space, require},
     stored,
@@ -90,7 +90,7 @@ impl Ledgers {
     /// Whether `ledger` is known to have lost its past, or this edge's copy of it may have. Its totals
     /// may then count writes that no longer exist.
     pub fn may_have_lost_past(&self, ledger: LedgerId) -> bool {
-        let past = self.books.get(&ledger).map(|book| book.past);
+        let past = self.books.get(&ledger).map(|book| book.past());
         matches!(past, Some(Past::Unknown | Past::Missing)) || self.is_destroyed(ledger)
     }
 

@@ -12,7 +12,7 @@ use crate::{
     cell::mix,
     edge::{
         Io,
-        ledger::{Ledgers, Offered, book::pending_log::PendingLog},
+        ledger::{Ledgers, Offered, PendingLog},
         links::Written,
         tuning::RETRY_MS,
     },

@@ -9,9 +9,7 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{
-            Ledgers, SETTLE_MS, book::Book, book::pending_log::PendingLog, loss::twins::Admissions,
-        },
+        ledger::{Book, Event, Ledgers, PendingLog, SETTLE_MS, loss::twins::Admissions},
         links::Session,
         message::Message,
         tree::{Entries, Node, Shape, Tree},
@@ -180,7 +178,7 @@ impl Ledgers {
         let short = book.filter(|it| is_carrier && it.is_short() && !self.cannot_copy(it, io));
         // A mate that was left behind would take the truth as a sign that its disk has gone back.
         let folded = book
-            .filter(|it| !it.behind.contains(&from) && short.is_none())
+            .filter(|it| !it.behind().contains(&from) && short.is_none())
             .filter(|_| !is_unspooled)
             .map_or(Run::default(), |it| it.folded_below(id.writer, id.last));
         let is_evidence =
@@ -304,10 +302,9 @@ impl Ledgers {
             return;
         };
         // A mate folds only what this keeper has counted, so this disk has gone back unnoticed.
-        if !book.has_counted(id.writer, folded) && book.awaited.insert(mate) {
+        if !book.has_counted(id.writer, folded) && !book.awaited().contains(&mate) {
             io.note("ledgers_found_behind");
-            book.loosen_pact();
-            book.checkpoint(&mut tree.cells, io.disk);
+            book.apply_and_save(Event::MayLack(mate), &mut tree.cells, io.disk);
         }
         let is_agreed = self.merge_admissions((mate, id), (&holding.admissions, folded), tree, io);
         if !(is_evidence && is_agreed) {

@@ -20,7 +20,7 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{Ledgers, book::pending_log::PendingLog},
+        ledger::{Ledgers, PendingLog},
         tree::Tree,
     },
 };

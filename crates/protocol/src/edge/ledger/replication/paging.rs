@@ -11,7 +11,7 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{Ledgers, book::pending_log::PendingLog},
+        ledger::{Ledgers, PendingLog},
         message::Topic,
     },
 };

@@ -25,10 +25,8 @@ use crate::{
         Io,
         edits::{Missing, Page, remake_batch},
         ledger::{
-            Ledgers, Offered,
-            book::Book,
+            Book, Ledgers, Offered, Slice,
             book::pending_log::{Held, PendingLog},
-            book::slice::Slice,
         },
         links::{Clearance, Links, Written},
         message::{Message, Resting},
@@ -97,8 +95,8 @@ fn objection(book: &Book, to: EdgeId, message: &Message, is_serving: bool) -> Op
         Message::Answer(answer) if answer.next_carried.is_some() => None,
         _ if !book.mates.contains(&to) => Some(Clearance::Held),
         // A partner that is catching up may have lost the book. It then asks for that in each question.
-        Message::Answer(_) if !book.behind.contains(&to) => None,
-        _ if !book.behind.contains(&to) && (is_serving || book.behind.is_empty()) => None,
+        Message::Answer(_) if !book.behind().contains(&to) => None,
+        _ if !book.behind().contains(&to) && (is_serving || book.behind().is_empty()) => None,
         Message::Answer(answer) => {
             answer.ledgers.iter().all(|it| it.ledger != book.id).then_some(Clearance::Dropped)
         }
@@ -389,7 +387,7 @@ impl Ledgers {
             }
             if exposed.range(..place).next().is_none() {
                 // A partner's successor must not take totals that rest on the partner's disk.
-                return match counted.into_iter().any(|(_, book)| !book.behind.is_empty()) {
+                return match counted.into_iter().any(|(_, book)| !book.behind().is_empty()) {
                     true => Clearance::RestingOnReceiver { enclosed: vec![], ledgers: vec![] },
                     false => Clearance::Free,
                 };
@@ -489,7 +487,7 @@ impl Ledgers {
             self.show_all(tree);
         }
         let is_lacked = |book: &Book| {
-            !book.behind.is_empty() || self.layout.edges().any(|it| !self.is_keeper(it, book.id))
+            !book.behind().is_empty() || self.layout.edges().any(|it| !self.is_keeper(it, book.id))
         };
         let bare = self.books.values().filter(|it| it.bare_from().is_some() && is_lacked(it));
         let bare = Vec::from_iter(bare.filter(|it| !self.cannot_copy(it, io)).map(|it| it.id));
@@ -510,7 +508,7 @@ impl Ledgers {
         }
         let Some((&ledger, added)) = exposed.next() else { return tree.total_of(node, slot) };
         match self.books.get(&ledger).filter(|_| node == ledger.into()) {
-            Some(book) if combine == Combine::Sum && book.is_publishing() && !book.is_muted => {
+            Some(book) if combine == Combine::Sum && book.is_publishing() && !book.is_muted() => {
                 book.shown_sum(slot).saturating_sub(added.get(slot))
             }
             // Nothing says what a maximum was before, or which batches another edge's total counts.

@@ -15,7 +15,7 @@ use crate::{
     cell::{CellList, Keys},
     download::Publisher,
     edge::{
-        ledger::{Ledgers, book::Book, book::slice::Slice},
+        ledger::{Book, Ledgers, Slice},
         tree::{Slot, Tree},
     },
 };
@@ -98,7 +98,7 @@ impl Ledgers {
         let is_withheld = batches.iter().any(|&id| self.withholds(id));
         let Some(book) = self.books.get_mut(&ledger).filter(|_| !is_withheld) else { return false };
         book.show(slots, tree);
-        book.may_fold() && batches.iter().all(|id| book.has_counted(id.writer, id.run()))
+        book.has_past() && batches.iter().all(|id| book.has_counted(id.writer, id.run()))
     }
 
     /// Raises the tree at `slots` to all that is safe.
@@ -168,11 +168,11 @@ fn beyond_headroom(slice: &Slice, cells: &CellList, publisher: &Publisher) -> Ve
 
 impl Book {
     /// What it has counted and shown of a sum.
-    pub(in crate::edge::ledger) fn shown_sum(&self, slot: Slot) -> u64 {
+    pub fn shown_sum(&self, slot: Slot) -> u64 {
         self.safe_at_least(slot).saturating_add(self.withheld.shown_total(slot))
     }
 
-    pub(in crate::edge::ledger) fn show_all(&mut self, tree: &mut Tree) {
+    pub fn show_all(&mut self, tree: &mut Tree) {
         self.show_with(|_| true, tree);
     }
 
@@ -205,7 +205,7 @@ impl Book {
     }
 
     /// Shows every total, changed or not.
-    pub(in crate::edge::ledger) fn publish_all(&mut self, tree: &mut Tree) {
+    pub fn publish_all(&mut self, tree: &mut Tree) {
         self.show(&Vec::from_iter(0..tree.cells.len() as Slot), tree);
     }
 
@@ -218,7 +218,7 @@ impl Book {
 
     /// Shows each slot's total with an amount on top, which the totals do not have yet.
     fn show_more(&self, amounts: impl Iterator<Item = (Slot, u64)>, tree: &mut Tree) {
-        if self.is_publishing() && !self.is_muted {
+        if self.is_publishing() && !self.is_muted() {
             let totals = Vec::from_iter(amounts.map(|(slot, amount)| {
                 let combine = tree.cells.combine(slot);
                 let safe = combine.apply(self.safe_at_least(slot), amount);

@@ -16,10 +16,8 @@ use crate::{
     cell::CellList,
     edge::{
         ledger::{
-            Ledgers,
+            Ledgers, Past, Slice,
             book::pending_log::{key_in, parse_key},
-            book::slice::Slice,
-            loss::past::Past,
             loss::sealing::Seal,
         },
         tree::{Cells, ClosedSlots, Slot, SlotSet, Tree, Vector},
@@ -203,8 +201,8 @@ impl Ledgers {
             let withheld = book.withheld.shown_total(slot);
             // A book that has lost its past is below a leaf that other edges remember, which is safe.
             // Any other may have shown more than it now counts, if it has adopted a clone's updates.
-            let is_short = book.past != Past::Known && leaf > combine.apply(safe, withheld);
-            let is_heard = is_short || !book.is_publishing() || book.is_muted;
+            let is_short = book.past() != Past::Known && leaf > combine.apply(safe, withheld);
+            let is_heard = is_short || !book.is_publishing() || book.is_muted();
             if withheld == 0 || is_heard { leaf } else { safe }
         });
         own.fold(tree.heard_total(slot), |sum, own| combine.apply(sum, own))
