@@ -70,6 +70,11 @@ pub struct ServeOptions {
     )]
     pub allow_origins: Vec<String>,
 
+    /// For development: let pages on localhost sync by plain HTTP, from this machine only, so that no
+    /// certificate need be installed. They still need a token. `cluster up` sets it.
+    #[arg(long)]
+    pub local_pages: bool,
+
     /// Threads for TLS and HTTP, beside the core's one. Each is used only once those before it are busy
     /// [default: one fewer than the cores, from 1 to 6].
     #[arg(long, value_name = "N")]

@@ -84,7 +84,7 @@ impl Processes {
     fn spawn(&self, seat: u16) -> io::Result<Child> {
         let (cluster, data) = (self.folder.path(), self.folder.data_path(seat));
         Command::new(env::current_exe()?)
-            .args(["serve", "--exit-with-parent", "--edge", &seat.to_string()])
+            .args(["serve", "--exit-with-parent", "--local-pages", "--edge", &seat.to_string()])
             .args([&self.app, Path::new("--cluster"), cluster, Path::new("--data"), &data])
             .stdin(self.input.try_clone()?)
             .stdout(Stdio::null())

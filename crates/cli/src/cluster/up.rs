@@ -80,7 +80,7 @@ pub fn run(options: &Options) -> Result<()> {
                 (processes.log_path(seat), shell_word(&copy), shell_word(folder.path()));
             let text = format!(
                 "Edge {seat} has died ({status}). Its log is {}. To run it again, in another terminal:\n  \
-                 {} serve {app} --cluster {cluster} --edge {seat}",
+                 {} serve {app} --cluster {cluster} --edge {seat} --local-pages",
                 log.display(),
                 program(),
             );

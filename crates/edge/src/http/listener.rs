@@ -1,7 +1,7 @@
 //! Clients' connections. No client can hold one without making progress.
 //!
 //! A connection's first byte says whether it is TLS, which has the whole API, or plain HTTP, which
-//! has only packs and the probes.
+//! has only packs and the probes, and under `--local-pages` the syncs of pages on this machine.
 
 use std::{future, io, pin::pin, sync::Arc, time::Duration};
 
@@ -14,14 +14,16 @@ use axum::{
 use futures_util::{FutureExt, TryFutureExt};
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::server::TlsStream;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite},
+    net::{TcpListener, TcpStream},
+};
 use tokio_util::io::InspectReader;
 
 use super::{
     BUFFERS_BYTES, Service,
     admission_control::{Line, Turn},
-    plain, respond, router,
+    local_pages_router, plain, respond, router,
     visitor::{Subjects, Visitor},
 };
 use crate::{
@@ -54,13 +56,16 @@ pub(crate) fn accept_clients(
     threads: &NetworkThreads,
 ) -> impl Future<Output = ()> + use<> {
     let router = router(service.clone());
-    let local = || Local { router: router.clone(), line: Line::default() };
+    let pages = service.serves_local_pages.then(|| local_pages_router(service.clone()));
+    let local = || Local { router: router.clone(), pages: pages.clone(), line: Line::default() };
     accept(listener, service, threads.dispatcher(local))
 }
 
 /// What the connections of one thread share.
 struct Local {
     router: Router,
+    /// For pages of this machine, if they may sync without TLS.
+    pages: Option<Router>,
     line: Line,
 }
 
@@ -168,13 +173,34 @@ async fn serve(
     // A pack costs the core nothing, and ends a sync that it has already paid for. So it needs no turn,
     // and nor does a probe.
     if first != [TLS_HANDSHAKE] {
-        return Box::pin(plain::answer_requests(guest.socket(stream, service), service)).await;
+        return Box::pin(serve_plain(stream, local, guest, service)).await;
     }
     guest.reader.note_holds_replies();
     let turn = service.admission_control.pass(&local.line, &service.inbox).await;
     let turn = turn.inspect_err(|_| _ = service.metrics.turned_away_connections.inc())?;
     // Boxed, so that the thousands who may wait for admission are small.
     Box::pin(converse(stream, &local.router, turn, guest, service)).await
+}
+
+async fn serve_plain(
+    stream: TcpStream,
+    local: &Local,
+    guest: &Guest,
+    service: &Arc<Service>,
+) -> io::Result<()> {
+    // A token in the clear must not have crossed a network.
+    let is_local =
+        |_: &&Router| stream.peer_addr().is_ok_and(|it| it.ip().to_canonical().is_loopback());
+    let (pages, mut socket) =
+        (local.pages.as_ref().filter(is_local), guest.socket(stream, service));
+    let unread = plain::answer_requests(&mut socket, service, pages.is_some()).await?;
+    let Some((unread, pages)) = unread.zip(pages) else { return Ok(()) };
+    guest.reader.note_holds_replies();
+    let turn = service.admission_control.pass(&local.line, &service.inbox).await?;
+    let (reader, writer) = tokio::io::split(socket);
+    let stream = tokio::io::join(unread.as_slice().chain(reader), writer);
+    let answered = Box::pin(answer_requests(stream, pages, turn, guest, service)).await;
+    answered.map(drop).map_err(io::Error::other)
 }
 
 async fn converse(
@@ -212,7 +238,7 @@ enum Ending {
 }
 
 async fn answer_requests(
-    stream: &mut TlsStream<Socket>,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
     router: &Router,
     turn: Turn,
     guest: &Guest,

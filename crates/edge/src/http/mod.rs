@@ -36,6 +36,7 @@ mod write_room;
 
 use std::{
     convert::Infallible,
+    future::{Ready, ready},
     sync::{Arc, atomic::AtomicBool},
     time::Instant,
 };
@@ -123,6 +124,8 @@ pub(crate) struct Service {
     pub packs_at: Option<HeaderValue>,
     /// Lets in the web pages that may call the API, if any may.
     pub origins: Option<CorsLayer>,
+    /// Whether pages of this machine may sync without TLS.
+    pub serves_local_pages: bool,
     pub public_certificate: Option<Arc<PublicCertificate>>,
     pub network: Arc<dyn Network>,
     pub metrics: Arc<Metrics>,
@@ -137,16 +140,19 @@ pub(crate) struct Service {
 type Shared = State<Pinned>;
 
 fn open_routes() -> OpenApiRouter<Arc<Service>> {
-    OpenApiRouter::new()
-        .routes(routes!(inspect::health))
-        .routes(routes!(inspect::ready))
-        .routes(routes!(pack::pack))
+    OpenApiRouter::new().routes(routes!(inspect::health)).routes(routes!(inspect::ready))
+}
+
+fn pack_routes() -> OpenApiRouter<Arc<Service>> {
+    OpenApiRouter::new().routes(routes!(pack::pack))
+}
+
+fn device_routes() -> OpenApiRouter<Arc<Service>> {
+    OpenApiRouter::new().routes(routes!(device::sync)).routes(routes!(device::edges))
 }
 
 fn closed_routes() -> OpenApiRouter<Arc<Service>> {
-    OpenApiRouter::new()
-        .routes(routes!(device::sync))
-        .routes(routes!(device::edges))
+    device_routes()
         .routes(routes!(write::write))
         .routes(routes!(write::prepare))
         .routes(routes!(write::commit))
@@ -178,22 +184,44 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
 }
 
 fn router(service: Arc<Service>) -> Router {
-    let refuse = |code, message| move || std::future::ready(Failure::new(code, message));
-    let router = Router::from(closed_routes())
+    let routes = Router::from(closed_routes())
         .route_layer(from_fn_with_state(service.clone(), auth::require_token))
         .merge(open_routes())
         .merge(console::routes())
-        .fallback(refuse(ErrorCode::NotFound, "no such route; /v1/openapi.json lists them"))
-        .method_not_allowed_fallback(refuse(
-            ErrorCode::MethodNotAllowed,
-            "this route takes another method; see /v1/openapi.json",
-        ))
-        .layer(from_fn_with_state(service.clone(), conclude_any))
-        .with_state(service.clone());
-    match service.origins.clone() {
-        Some(origins) => router.layer(origins),
-        None => router,
-    }
+        .fallback(refuse(ErrorCode::NotFound, "no such route; /v1/openapi.json lists them"));
+    with_packs(routes, service.origins.clone(), service)
+}
+
+/// What a page of this machine is served without TLS: only what a device needs, and only with a token.
+fn local_pages_router(service: Arc<Service>) -> Router {
+    let routes = Router::from(device_routes())
+        .route_layer(from_fn_with_state(service.clone(), auth::require_token))
+        .fallback(refuse(
+            ErrorCode::NotFound,
+            "plain HTTP serves pages only their syncs; use https",
+        ));
+    with_packs(routes, Some(origins::allow_local_pages()), service)
+}
+
+/// Lets `origins` into `routes`, and adds the packs, which every origin may read.
+fn with_packs(
+    routes: Router<Arc<Service>>,
+    origins: Option<CorsLayer>,
+    service: Arc<Service>,
+) -> Router {
+    let finish = |routes: Router<Arc<Service>>| {
+        let message = "this route takes another method; see /v1/openapi.json";
+        routes
+            .method_not_allowed_fallback(refuse(ErrorCode::MethodNotAllowed, message))
+            .layer(from_fn_with_state(service.clone(), conclude_any))
+    };
+    let routes = origins.into_iter().fold(finish(routes), Router::layer);
+    let packs = finish(pack_routes().into()).layer(origins::allow_all_to_read());
+    packs.merge(routes).with_state(service)
+}
+
+fn refuse(code: ErrorCode, message: &'static str) -> impl Fn() -> Ready<Failure> + Clone {
+    move || ready(Failure::new(code, message))
 }
 
 /// Answers one request. A sync skips the router, whose layers are each cloned and boxed for every
@@ -263,7 +291,8 @@ struct Document;
 /// The OpenAPI description of the HTTP API, as JSON.
 pub fn openapi() -> String {
     let routes = OpenApiRouter::with_openapi(<Document as utoipa::OpenApi>::openapi());
-    let mut document = routes.merge(open_routes()).merge(closed_routes()).into_openapi();
+    let mut document =
+        routes.merge(open_routes()).merge(pack_routes()).merge(closed_routes()).into_openapi();
     let bearer = HttpBuilder::new().scheme(HttpAuthScheme::Bearer).bearer_format("JWT").build();
     let components = document.components.get_or_insert_default();
     components.add_security_scheme("token", SecurityScheme::Http(bearer));

@@ -3,12 +3,13 @@
 //! A page shows a bearer token like any other client. No cookie is ever read, so an origin that is
 //! allowed gains nothing without one.
 
-use std::time::Duration;
+use std::{net::IpAddr, time::Duration};
 
 use axum::http::{
     HeaderName, HeaderValue, Method, Uri,
-    header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER},
+    header::{AUTHORIZATION, CONTENT_TYPE, RANGE, RETRY_AFTER},
 };
+use driftwood_protocol::Remnant;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 
 use crate::ServeError;
@@ -25,13 +26,40 @@ pub(crate) fn allow_origins(origins: &[String]) -> Result<Option<CorsLayer>, Ser
     let named = named.map(|it| as_browsers_send(it).ok_or_else(|| ServeError::Origin(it.clone())));
     let named: Vec<_> = named.collect::<Result<_, _>>()?;
     let allowed = if named.len() < origins.len() { AllowOrigin::any() } else { named.into() };
-    let layer = CorsLayer::new()
-        .allow_origin(allowed)
+    Ok(Some(letting_in(allowed)))
+}
+
+/// The layer for `--local-pages`.
+pub(super) fn allow_local_pages() -> CorsLayer {
+    letting_in(AllowOrigin::predicate(|origin, _| is_local(origin.as_bytes())))
+}
+
+/// The layer for packs. They are encrypted and need no token, so any page may read one, and a cache
+/// keeps one copy for all of them.
+pub(super) fn allow_all_to_read() -> CorsLayer {
+    letting_in(AllowOrigin::any()).allow_methods([Method::GET]).allow_headers([RANGE]).vary([])
+}
+
+/// Whether a page of this `origin` is served from the browser's own machine.
+pub(super) fn is_local(origin: &[u8]) -> bool {
+    let uri = Uri::try_from(origin).unwrap_or_default();
+    let host = uri.scheme().and(uri.host()).unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse().is_ok_and(|it: IpAddr| it.is_loopback())
+}
+
+fn letting_in(origins: AllowOrigin) -> CorsLayer {
+    let named = HeaderName::from_static;
+    CorsLayer::new()
+        .allow_origin(origins)
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers([AUTHORIZATION, CONTENT_TYPE, HeaderName::from_static("last-event-id")])
-        .expose_headers([RETRY_AFTER])
-        .max_age(PREFLIGHT_KEPT);
-    Ok(Some(layer))
+        .allow_headers([
+            AUTHORIZATION,
+            CONTENT_TYPE,
+            named("last-event-id"),
+            named(Remnant::HEADER),
+        ])
+        .expose_headers([RETRY_AFTER, named("packs-at"), named("edges-revision")])
+        .max_age(PREFLIGHT_KEPT)
 }
 
 /// In lower case, with no final slash and no default port. `None` if it is no origin.

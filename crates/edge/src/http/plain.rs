@@ -16,6 +16,7 @@ use super::{
     Service,
     inspect::check_ready,
     listener::HEADERS_LIMIT,
+    origins,
     pack::{self, Answer, Content},
 };
 use crate::{
@@ -38,27 +39,47 @@ struct Exchange {
     is_last: bool,
 }
 
-/// Answers requests until the client has no more, or the edge stops.
-pub(super) async fn answer_requests(mut socket: Socket, service: &Service) -> io::Result<()> {
+/// Answers requests until the client has no more, or the edge stops. If it is to `hand_over_pages`, it also
+/// ends at a request from a page of this machine, and returns what it has read of that.
+pub(super) async fn answer_requests(
+    socket: &mut Socket,
+    service: &Service,
+    hand_over_pages: bool,
+) -> io::Result<Option<Vec<u8>>> {
     let mut unread = Vec::new();
     loop {
-        let next = within(HEADERS_LIMIT, next_exchange(&mut socket, &mut unread, service));
-        let next = service.stopping.run_until_cancelled(next).await;
-        let Some(exchange) = next.transpose()?.flatten() else { return Ok(()) };
-        exchange.send(&mut socket, service).await?;
+        let next = next_exchange(socket, &mut unread, service, hand_over_pages);
+        let next = service.stopping.run_until_cancelled(within(HEADERS_LIMIT, next)).await;
+        let Some(exchange) = next.transpose()?.flatten() else {
+            return Ok((hand_over_pages && is_from_local_page(&unread)).then_some(unread));
+        };
+        exchange.send(socket, service).await?;
         if exchange.is_last {
-            return Ok(());
+            return Ok(None);
         }
     }
 }
 
-/// `None` if the client has closed. What follows the request stays in `unread`.
+fn is_from_local_page(unread: &[u8]) -> bool {
+    let mut headers = [httparse::EMPTY_HEADER; HEADERS_MAX];
+    let mut request = httparse::Request::new(&mut headers);
+    let is_local = |it: &httparse::Header| {
+        it.name.eq_ignore_ascii_case("origin") && origins::is_local(it.value)
+    };
+    request.parse(unread).is_ok_and(|it| it.is_complete()) && request.headers.iter().any(is_local)
+}
+
+/// `None` if the client has closed, or is to be handed over. What follows the request stays in `unread`.
 async fn next_exchange(
     socket: &mut Socket,
     unread: &mut Vec<u8>,
     service: &Service,
+    hand_over_pages: bool,
 ) -> io::Result<Option<Exchange>> {
     loop {
+        if hand_over_pages && is_from_local_page(unread) {
+            return Ok(None);
+        }
         if !unread.is_empty()
             && let Some(exchange) = Exchange::take(unread, service).await
         {
@@ -140,6 +161,10 @@ impl Exchange {
         write!(head, "date: {}\r\n", httpdate::HttpDate::from(SystemTime::now()))?;
         for (name, value) in self.answer.headers() {
             write!(head, "{name}: {value}\r\n")?;
+        }
+        if self.route == pack::ROUTE {
+            // A cache passes this on to pages.
+            head.extend(b"access-control-allow-origin: *\r\n");
         }
         head.extend(if self.is_last { &b"connection: close\r\n\r\n"[..] } else { b"\r\n" });
         match &self.answer.content {

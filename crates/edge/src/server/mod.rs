@@ -132,6 +132,7 @@ impl Server {
             packs: packs.clone(),
             packs_at,
             origins,
+            serves_local_pages: options.local_pages,
             public_certificate,
             metrics,
             build: options.build.unwrap_or(env!("CARGO_PKG_VERSION")),
