@@ -13,16 +13,8 @@ use serde_json::Value as Json;
 pub const EDGES: usize = 3;
 
 /// Pinecrest's application, and a variable for each type and operation that it does not use.
-const SQL: &str = concat!(
-    include_str!("../../examples/pinecrest/app.sql"),
-    "CREATE SET tags (a BOOLEAN, b BIGINT, c DOUBLE PRECISION, d TEXT, e BYTEA,
-                      f DATE, g TIMESTAMPTZ, h NUMERIC(6,2), i NUMERIC, j UUID);
-     CREATE SET online (player BIGINT);
-     CREATE TABLE best (player BIGINT PRIMARY KEY, score MAXIMUM);
-     CREATE TABLE refunds (campaign BIGINT PRIMARY KEY, count COUNTER);
-     GRANT SELECT, INSERT ON tags, online, best TO phone;
-     GRANT SELECT ON tags, online, best TO operator;"
-);
+const SQL: &str =
+    concat!(include_str!("../../examples/pinecrest/app.sql"), include_str!("kinds.sql"));
 
 pub struct Cluster(Edges);
 
@@ -45,7 +37,12 @@ impl Cluster {
     }
 
     fn running(sql: &str) -> Self {
-        let edges = Edges::started(sql, EDGES as u16);
+        let mut edges = Edges::stopped(sql, EDGES as u16);
+        for seat in 0..EDGES as u16 {
+            let mut options = edges.options(seat);
+            options.local_pages = true;
+            edges.start_with(&options);
+        }
         fs::write(edges.path("ca.pem"), edges.operator_profile().ca).unwrap();
         Self(edges)
     }

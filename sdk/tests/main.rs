@@ -1,6 +1,7 @@
 //! Each SDK, as it is shipped, in one scenario against a running cluster. They run side by side.
 
 mod cluster;
+mod javascript;
 mod player;
 mod programs;
 mod scenario;

@@ -19,6 +19,8 @@ pub struct Programs {
     folder: TempDir,
     example: String,
     player: String,
+    /// It runs in a browser, so it has no folder, and shares its device with whoever opens that too.
+    pub is_page: bool,
 }
 
 /// The SDK, around the library that cargo has built beside this test.
@@ -58,6 +60,15 @@ impl Programs {
         Self::build(Language::Python, "player.py", "true", run)
     }
 
+    /// The programs of a JavaScript `project`, in Node or in the browser of this name.
+    pub fn javascript(project: TempDir, platform: &str) -> Self {
+        let is_page = platform != "node";
+        let player = format!("node $SDK/app/out/player.js {platform}");
+        let example =
+            if is_page { format!("{player}-example") } else { "node $SDK/app/example.js".into() };
+        Self { folder: project, example, player, is_page }
+    }
+
     pub fn example(&self, home: &Path) -> Command {
         self.shell(&format!("exec timeout {} {} \"$@\"", PATIENCE.as_secs(), self.example), home)
     }
@@ -69,7 +80,7 @@ impl Programs {
     fn build(language: Language, source: &str, script: &str, run: [&str; 2]) -> Self {
         let (folder, [example, player]) = (bundle(language), run.map(String::from));
         fs::copy(sources().join("tests/players").join(source), folder.path().join(source)).unwrap();
-        let programs = Self { folder, example, player };
+        let programs = Self { folder, example, player, is_page: false };
         output_of(&mut programs.shell(script, programs.folder.path()));
         programs
     }

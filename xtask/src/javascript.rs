@@ -1,4 +1,4 @@
-//! Lints the console's JavaScript, checks its types against the API's, and checks its libraries.
+//! Lints the JavaScript and TypeScript, checks their types, and checks the console's libraries.
 //!
 //! The tools and their settings are in `xtask/javascript`, and are installed in `target/javascript`.
 
@@ -24,7 +24,7 @@ const VENDORED: [(&str, &str); 4] = [
 
 pub fn check() -> Result<()> {
     let home = root().join("target/javascript");
-    install(&home)?;
+    let _turn = install(&home)?;
     let modules = home.join("node_modules");
     for (name, source) in VENDORED {
         let (copy, source) =
@@ -36,15 +36,37 @@ pub fn check() -> Result<()> {
     };
     run(
         &modules.join(".bin/eslint"),
-        "--config target/javascript/eslint.config.js crates/edge/console xtask/javascript",
+        "--config target/javascript/eslint.config.js crates/edge/console xtask/javascript \
+         sdk/javascript/example.js sdk/tests/javascript examples/browser-game",
     )?;
     run(Path::new("node"), "target/javascript/api-types.js")?;
-    run(&modules.join(".bin/tsc"), "--project target/javascript")
+    run(&modules.join(".bin/tsc"), "--project target/javascript")?;
+    run(&modules.join(".bin/tsc"), "--project target/javascript/sdk --noEmit")?;
+    run(
+        &modules.join(".bin/eslint"),
+        "--config target/javascript/eslint.config.js target/javascript/sdk/src",
+    )
 }
 
-fn install(home: &Path) -> Result<()> {
-    tools::install_programs(PROGRAMS)?;
+/// Writes the npm package's scripts and declarations to `out`.
+pub fn compile_sdk(out: &Path) -> Result<()> {
+    let home = root().join("target/javascript");
+    let _turn = install(&home)?;
+    let mut tsc = Command::new(home.join("node_modules/.bin/tsc"));
+    shell::run(tsc.arg("--project").arg(home.join("sdk")).arg("--outDir").arg(out))
+}
+
+/// Also copies the package's sources to where they find those modules. Nobody else changes `home`
+/// until the file that it returns is closed.
+fn install(home: &Path) -> Result<fs::File> {
     fs::create_dir_all(home)?;
+    let turn = fs::File::create(home.join("turn"))?;
+    turn.lock()?;
+    tools::install_programs(PROGRAMS)?;
+    _ = fs::remove_dir_all(home.join("sdk"));
+    shell::run(
+        Command::new("cp").arg("-R").arg(root().join("sdk/javascript")).arg(home.join("sdk")),
+    )?;
     for file in fs::read_dir(root().join("xtask/javascript"))? {
         let file = file?;
         fs::copy(file.path(), home.join(file.file_name()))?;
@@ -57,5 +79,5 @@ fn install(home: &Path) -> Result<()> {
         shell::run(Command::new("npm").current_dir(home).args(options))?;
         fs::write(installed, lock)?;
     }
-    Ok(())
+    Ok(turn)
 }

@@ -11,6 +11,7 @@ mod known_issues;
 #[cfg(test)]
 mod links;
 mod mutants;
+mod npm;
 mod python;
 mod release;
 mod sdk;
@@ -26,6 +27,8 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Chore {
+    /// Start a cluster, and serve a page that shows Pinecrest's ads offline.
+    BrowserGame,
     /// Take phones offline, kill an edge, bring them back, and check every count.
     #[command(disable_help_flag = true)]
     Demo {
@@ -64,9 +67,12 @@ enum Chore {
         #[arg(long, conflicts_with = "names")]
         check: bool,
     },
+    /// Build the npm package without Node's addon, in target/npm/package.
+    #[command(hide = true)]
+    Npm,
     /// Build the command, its container image and the SDKs' packages, in target/dist.
     Release(release::Options),
-    /// Build the SDKs for C, Unity, Kotlin, Python and Swift, in target/sdk.
+    /// Build the SDKs for C, Unity, Kotlin, Python, JavaScript and Swift, in target/sdk.
     Sdk,
     /// Check format, lints, tests, doc examples and documentation, and play the fault cases.
     Test(check::Options),
@@ -76,6 +82,7 @@ enum Chore {
 
 fn main() -> ExitCode {
     let outcome = match Chore::parse() {
+        Chore::BrowserGame => npm::play_browser_game(),
         Chore::Demo { arguments } => demo::run(&arguments),
         Chore::Faults { words } => faults::run(&words),
         Chore::Fuzz(options) => fuzz::run(&options),
@@ -88,6 +95,7 @@ fn main() -> ExitCode {
         Chore::LintScripts => check::lint_scripts(),
         Chore::Mutants { check: true, .. } => mutants::check_types(),
         Chore::Mutants { names, .. } => mutants::run(&names),
+        Chore::Npm => npm::build().map(drop),
         Chore::Release(options) => release::run(&options),
         Chore::Sdk => sdk::build().map(drop),
         Chore::Test(options) => check::run(&options),

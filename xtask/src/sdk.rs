@@ -12,7 +12,10 @@ use std::{
 
 use anyhow::Result;
 
-use crate::shell::{self, cargo, target};
+use crate::{
+    npm,
+    shell::{self, cargo, target},
+};
 
 /// Leaves out the parts of SQLite that a device never uses.
 const SQLITE_UNUSED: &str = "-USQLITE_ENABLE_FTS3 -USQLITE_ENABLE_FTS3_PARENTHESIS \
@@ -28,7 +31,11 @@ pub fn build() -> Result<PathBuf> {
     let name = format!("{DLL_PREFIX}driftwood_sdk{DLL_SUFFIX}");
     let (library, out) = (target()?.join("small").join(name), target()?.join("sdk"));
     _ = fs::remove_dir_all(&out);
-    shell::run(cargo("run --bin bundle --").arg(&library).arg(&out))?;
+    let mut build =
+        cargo("rustc --profile small --package driftwood-javascript --crate-type cdylib");
+    shell::run(with_small_sqlite(&mut build))?;
+    let addon = library.with_file_name(format!("{DLL_PREFIX}driftwood_javascript{DLL_SUFFIX}"));
+    shell::run(cargo("run --bin bundle --").args([&library, &addon, &npm::build()?, &out]))?;
     let size_mb = fs::metadata(library)?.len() as f64 / 1e6;
     eprintln!("\nThe SDKs are in {}. The stripped library is {size_mb:.2} MB.", out.display());
     Ok(out)

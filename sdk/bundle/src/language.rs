@@ -1,6 +1,10 @@
 //! What goes where in each SDK.
 
-use std::{fs, path::Path};
+use std::{
+    env::consts::{ARCH, OS},
+    fs,
+    path::Path,
+};
 
 use anyhow::{Context, Result};
 use uniffi_bindgen::bindings::{GenerateOptions, TargetLanguage, generate};
@@ -62,6 +66,20 @@ impl Language {
         let copied = fs::copy(library, folder.join(name));
         copied.map(drop).with_context(|| format!("cannot copy {}", library.display()))
     }
+}
+
+/// Writes the npm package to `out`: what `cargo xtask npm` has built in `package`, and Node's `addon`.
+pub fn bundle_javascript(package: &Path, addon: &Path, out: &Path) -> Result<()> {
+    copy_folder(package, out)?;
+    let in_node = |name| match name {
+        "macos" => "darwin",
+        "windows" => "win32",
+        "x86_64" => "x64",
+        "aarch64" => "arm64",
+        same => same,
+    };
+    let copy = out.join(format!("dist/driftwood.{}-{}.node", in_node(OS), in_node(ARCH)));
+    fs::copy(addon, copy).map(drop).with_context(|| format!("cannot copy {}", addon.display()))
 }
 
 /// Writes to `out` the code by which `language` calls the native `library`.

@@ -4,4 +4,4 @@ mod header;
 mod language;
 
 pub use header::{header, header_path};
-pub use language::{Language, sources, write_bindings};
+pub use language::{Language, bundle_javascript, sources, write_bindings};

@@ -35,6 +35,7 @@ use crate::{
 
 const DOCUMENTATION: &str = "documentation";
 const FAULT_CASES: &str = "fault cases";
+const NPM_PACKAGE: &str = "npm package";
 const SCRIPTS_LINTS: &str = "scripts' lints";
 
 /// Each step that only computes starts a thread for every core. This bounds their memory.
@@ -101,7 +102,7 @@ fn announce(plan: &Plan) {
         eprintln!("\nThese will be installed with apt-get: {}.", plan.packages.join(", "));
     }
     eprintln!(
-        "\nLinters for scripts are fetched into target/, and Kotlin into ~/.m2, if need be.\n"
+        "\nTools for scripts and for WebAssembly are fetched into target/, and Kotlin into ~/.m2, if need be.\n"
     );
 }
 
@@ -116,6 +117,7 @@ impl Check {
     fn run(&self) -> Result<()> {
         let mut install = xtask(&[&["install"], &*self.plan.packages].concat())?;
         let mut lint_scripts = xtask(&["lint-scripts"])?;
+        let mut npm_package = xtask(&["npm"])?;
         let lints = lints()?;
         // The fault cases hear through this pipe which cores the test programs are done with.
         let (returned, returns) = io::pipe()?;
@@ -129,6 +131,12 @@ impl Check {
                 _ = self.installed.set(());
                 cores::lower_this_thread(Priority::Idle);
                 _ = is_installed && self.step(SCRIPTS_LINTS, &mut lint_scripts);
+            });
+            // The SDKs' tests ask for it too, and then find it built. It may have to install Node.
+            scope.spawn(move || {
+                self.installed.wait();
+                cores::lower_this_thread(Priority::Low);
+                self.step(NPM_PACKAGE, &mut npm_package);
             });
             scope.spawn(move || {
                 cores::pin_this_thread(&self.cores);

@@ -5,10 +5,10 @@ use std::{cell::LazyCell, fmt, fs, path::Path, process::Command};
 use anyhow::Result;
 
 use super::{
-    DOCUMENTATION, FAULT_CASES, SCRIPTS_LINTS,
+    DOCUMENTATION, FAULT_CASES, NPM_PACKAGE, SCRIPTS_LINTS,
     programs::{CLI, LAB, POSTGRES, SDK, SERVERS, STORIES, TIMED},
 };
-use crate::{faults, javascript, shell, tools};
+use crate::{faults, javascript, npm, shell, tools};
 
 /// Those tests of a step whose names contain one of `filters`. With no filter, the whole step.
 #[derive(Clone, Copy)]
@@ -30,6 +30,7 @@ enum Need {
     VarTmpOnDisk,
     NamespacesAndLoopDevices,
     Postgresql18,
+    WebAssembly,
 }
 
 const POSTGRESQL: Need = Need::Programs(&[("pg_ctlcluster", "postgresql")]);
@@ -48,6 +49,12 @@ const NEEDS: &[(Tests, Need)] = &[
     (tests(CLI, &["deploy::the_systemd_unit"]), Need::Programs(&[("systemd-analyze", "systemd")])),
     (tests(CLI, &["deploy::the_statefulset"]), Need::PythonEnvironments),
     (tests(CLI, &["follow::", "tutorial::the_example_of_targeted_ads"]), POSTGRESQL),
+    (tests(NPM_PACKAGE, &[]), Need::Programs(javascript::PROGRAMS)),
+    (tests(NPM_PACKAGE, &[]), Need::WebAssembly),
+    (tests(SDK, &["javascript::"]), Need::Programs(javascript::PROGRAMS)),
+    (tests(SDK, &["javascript::"]), Need::WebAssembly),
+    (tests(SDK, &["javascript::chromium"]), Need::Programs(&[("chromium", "chromium")])),
+    (tests(SDK, &["javascript::firefox"]), Need::Programs(&[("firefox-esr", "firefox-esr")])),
     (tests(SDK, &["a_python_game"]), Need::Programs(&[("python3", "python3")])),
     (
         tests(SDK, &["a_kotlin_game"]),
@@ -103,6 +110,8 @@ impl Need {
             }
             Self::Postgresql18 => (!faults::can_have_postgresql_18())
                 .then(|| Lack::Other("they need micromamba, to install PostgreSQL 18".into())),
+            Self::WebAssembly => (!npm::can_have_target())
+                .then(|| Lack::Other("they need Rust's target wasm32-unknown-unknown".into())),
             Self::TargetOnDisk => lack_of_disk(&shell::target()?.join("tmp"))?,
             Self::VarTmpOnDisk => lack_of_disk(Path::new("/var/tmp"))?,
             Self::NamespacesAndLoopDevices => {
@@ -246,7 +255,10 @@ mod tests {
     fn every_need_names_a_step() {
         for (Tests { step, .. }, _) in NEEDS {
             let is_program = shell::root().join(step).is_file();
-            assert!(is_program || [FAULT_CASES, SCRIPTS_LINTS].contains(step), "{step}");
+            assert!(
+                is_program || [FAULT_CASES, NPM_PACKAGE, SCRIPTS_LINTS].contains(step),
+                "{step}"
+            );
         }
     }
 }

@@ -57,6 +57,7 @@ pub fn run(options: &Options) -> Result<()> {
     pack(&sdks.join("c"), "driftwood-c", &file("driftwood-c", ".tar.gz"))?;
     // Unity takes npm's form of archive, whose folder has this name.
     pack(&sdks.join("unity"), "package", &file("org.driftwood.sdk", ".tgz"))?;
+    pack(&sdks.join("javascript"), "package", &file("driftwood-npm", ".tgz"))?;
     fs::copy(build_jar(&sdks.join("kotlin"))?, file("driftwood", ".jar"))?;
     fs::copy(sdks.join("kotlin/pom.xml"), dist.join(format!("driftwood-{VERSION}.pom")))?;
     build_wheel(&dist)?;
@@ -116,6 +117,7 @@ mod tests {
     fn every_manifest_names_this_release() -> Result<()> {
         for (path, text) in [
             ("sdk/kotlin/pom.xml", format!("\n  <version>{VERSION}</version>")),
+            ("sdk/javascript/package.json", format!(r#""version": "{VERSION}""#)),
             ("sdk/unity/package.json", format!(r#""version": "{VERSION}""#)),
             ("deploy/kubernetes/driftwood.yaml", format!("image: driftwood:{VERSION}\n")),
         ] {

@@ -10,7 +10,7 @@ use super::edges::Edges;
 use super::neighbourhood::Neighbourhood;
 use super::silence::Silence;
 use super::sources::Sources;
-use super::{Retry, Schedule, WrongUrl};
+use super::{Retry, WrongUrl};
 
 /// How a device reaches its cluster. Its syncs share it, on any thread.
 pub struct Network {
@@ -74,11 +74,6 @@ impl Network {
     /// Replaces the edges that it was made with. The next sync starts at the first.
     pub fn set_edges(&self, edges: Vec<String>) -> Result<(), WrongUrl> {
         lock(&self.edges).configure(edges)
-    }
-
-    /// The waits between syncs that are to come at least every `interval`.
-    pub fn schedule(&self, interval: std::time::Duration) -> Schedule {
-        Schedule::new(interval, self.retry, lock(&self.rng).random())
     }
 }
 

@@ -44,7 +44,8 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    pub(super) fn new(interval: Duration, retry: Retry, seed: u64) -> Self {
+    /// For syncs that are to come at least every `interval`, while they succeed.
+    pub fn new(interval: Duration, retry: Retry, seed: u64) -> Self {
         let fresh = Backoff::new(interval, retry.offline_interval_max);
         Self { fresh, backoff: fresh, rng: SmallRng::seed_from_u64(seed) }
     }

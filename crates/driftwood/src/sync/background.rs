@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use driftwood_device::sync::Schedule;
+
 use super::signal::{Call, Signal};
 use crate::{Device, Error, SyncReport};
 
@@ -46,7 +48,7 @@ impl Device {
         let (handle, syncs_begun) = (signal.clone(), Arc::new(AtomicU64::new(0)));
         let begun = syncs_begun.clone();
         let thread = thread::spawn(move || {
-            let mut schedule = device.network().memory.schedule(interval);
+            let mut schedule = Schedule::new(interval, device.network().retry, rand::random());
             loop {
                 begun.fetch_add(1, Ordering::SeqCst);
                 let outcome = device.sync_until_stopped(&signal, &mut |_| {});

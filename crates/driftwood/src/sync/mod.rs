@@ -17,11 +17,12 @@ use link::Settings;
 use shell::Shell;
 use signal::Signal;
 
-use crate::{Config, Device, Error, SyncProgress, SyncReport};
+use crate::{Config, Device, Error, Retry, SyncProgress, SyncReport};
 
 /// How a device reaches its cluster.
 pub(crate) struct Network {
     settings: Settings,
+    retry: Retry,
     memory: sync::Network,
     /// Held for an attempt.
     turn: Mutex<()>,
@@ -36,7 +37,13 @@ impl Network {
         let seed = rand::random::<u64>() ^ u64::from(std::process::id());
         let memory =
             sync::Network::new(config.edges.clone(), config.retry, Platform::Native, seed)?;
-        Ok(Self { settings, memory, turn: Mutex::default(), made_at: Instant::now() })
+        Ok(Self {
+            settings,
+            retry: config.retry,
+            memory,
+            turn: Mutex::default(),
+            made_at: Instant::now(),
+        })
     }
 
     /// Has the device learn of edges, starting from what it has learned before.
@@ -49,7 +56,7 @@ impl Device {
     /// Hands over the writes, and brings the subscriptions up to date.
     ///
     /// Tries other edges until the writes are safe or in doubt and the views current, or
-    /// [`Retry::patience`](crate::Retry::patience) runs out. Then it reports the last attempt that an
+    /// [`Retry::patience`] runs out. Then it reports the last attempt that an
     /// edge served, or fails if none did. Other threads read and write meanwhile.
     pub fn sync(&self) -> Result<SyncReport, Error> {
         self.sync_with_progress(|_| {})

@@ -1,0 +1,137 @@
+//! What JavaScript asks. `sdk/javascript/src/calls.ts` has the same types.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use driftwood_device::sync::{Retry, Schedule};
+use driftwood_device::{Error, read};
+use driftwood_flow::{App, Key, TallyOp};
+use serde::Deserialize;
+
+use crate::values::{self, Given};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Call {
+    /// The relations of this SQL file. It needs no device.
+    Describe(String),
+    Open(Box<Options>),
+    Close,
+    Sync,
+    Subscribe(String),
+    Unsubscribe(String),
+    Write(Vec<Write>),
+    Undelivered(u64),
+    Discard(u64),
+    Rows(Query),
+    Count(String),
+    Value(Query),
+    Listen(String),
+    Poll(u64),
+    Unlisten(u64),
+    Status,
+    SetToken(String),
+    SetEdges(Vec<String>),
+    Today,
+    SetUtcOffset(i32),
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+#[cfg_attr(target_family = "wasm", allow(dead_code, reason = "some are only Node's"))]
+pub struct Options {
+    pub app: String,
+    pub edges: Vec<String>,
+    pub token: String,
+    pub role: Option<String>,
+    pub learns_edges: Option<bool>,
+    pub disk_bytes_max: Option<u64>,
+    pub sync_interval_ms: u64,
+    pub patience_ms: Option<u64>,
+    pub folder: Option<String>,
+    pub witness_folder: Option<String>,
+    pub ca: Option<String>,
+    pub proxy: Option<String>,
+}
+
+#[derive(Deserialize)]
+pub struct Write {
+    operation: Operation,
+    variable: String,
+    key: Vec<Given>,
+    number: Option<Given>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+enum Operation {
+    Add,
+    Insert,
+    Remove,
+    Offer,
+}
+
+#[derive(Deserialize)]
+pub struct Query {
+    pub name: String,
+    key: Vec<Given>,
+    after: Option<BTreeMap<String, Given>>,
+    limit: Option<u64>,
+}
+
+impl Call {
+    pub fn parse<S>(json: &[u8]) -> Result<Self, Error<S>> {
+        let wrong = |cause| Error::Config(format!("an argument does not fit: {cause}"));
+        serde_json::from_slice(json).map_err(wrong)
+    }
+}
+
+pub fn compile<S>(sql: &str) -> Result<App, Error<S>> {
+    App::from_sql(sql).map_err(|error| Error::Config(format!("in the SQL file: {error}")))
+}
+
+impl Options {
+    pub fn retry(&self) -> Retry {
+        let patience = self.patience_ms.map(Duration::from_millis);
+        Retry { patience: patience.unwrap_or(Retry::default().patience), ..Retry::default() }
+    }
+
+    pub fn schedule(&self, seed: u64) -> Schedule {
+        Schedule::new(Duration::from_millis(self.sync_interval_ms), self.retry(), seed)
+    }
+}
+
+impl Write {
+    pub fn resolve<S>(&self, app: &App) -> Result<(&str, Key, TallyOp), Error<S>> {
+        let number = || values::integer(self.number.as_ref().unwrap_or(&Given::Null));
+        let op = match self.operation {
+            Operation::Add => TallyOp::Add(number().map_err(Error::Config)?),
+            Operation::Insert => TallyOp::Insert,
+            Operation::Remove => TallyOp::Remove,
+            Operation::Offer => TallyOp::Offer(number().map_err(Error::Config)?),
+        };
+        let relation = &app[read::relation(app, &self.variable)?];
+        Ok((&self.variable, values::key(relation, &self.key)?, op))
+    }
+}
+
+impl Query {
+    pub fn key<S>(&self, app: &App) -> Result<Key, Error<S>> {
+        values::key(&app[read::relation(app, &self.name)?], &self.key)
+    }
+
+    /// The row after which to go on. Its leading columns are enough.
+    pub fn after<S>(&self, app: &App) -> Result<Option<Key>, Error<S>> {
+        let Some(row) = &self.after else { return Ok(None) };
+        let relation = &app[read::relation(app, &self.name)?];
+        let leading = Vec::from_iter(relation.columns.iter().map_while(|it| row.get(&it.name)));
+        if leading.is_empty() || leading.len() < row.len() {
+            return Err(Error::WrongPlace(self.name.clone()));
+        }
+        values::key(relation, leading).map(Some)
+    }
+
+    pub fn limit(&self) -> usize {
+        self.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
+    }
+}

@@ -1,0 +1,122 @@
+//! Values as they cross to and from JavaScript. `sdk/javascript/src/values.ts` is the other side.
+//!
+//! Invariant: a value arrives exactly, or is refused. So numbers come as text, and the column's type
+//! decides what they are.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use driftwood_device::Error;
+use driftwood_flow::{Key, Relation, Type, Value};
+use serde::Deserialize;
+
+/// Beyond this a `number` may already have been rounded.
+const SAFE_INTEGER_MAX: u64 = (1 << 53) - 1;
+
+/// A value, under the name of its type in JavaScript.
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Given {
+    Null,
+    Boolean(bool),
+    Number(String),
+    Bigint(String),
+    String(String),
+    /// In base 64.
+    Bytes(String),
+}
+
+/// The first byte of a value on its way to JavaScript.
+enum Tag {
+    Null,
+    False,
+    True,
+    Integer,
+    Real,
+    Text,
+    Bytes,
+}
+
+/// The values of the leading columns of `relation`.
+pub fn key<'a, S>(
+    relation: &Relation,
+    given: impl IntoIterator<Item = &'a Given>,
+) -> Result<Key, Error<S>> {
+    let (mut columns, mut values) = (relation.columns.iter(), Vec::new());
+    for given in given {
+        let column = columns.next().ok_or_else(|| Error::WrongPlace(relation.name.clone()))?;
+        let wrong = |why| Error::Config(format!("`{}` of `{}`: {why}", column.name, relation.name));
+        values.push(convert(given, column.ty).map_err(wrong)?);
+    }
+    Ok(Key::new(values))
+}
+
+pub fn integer(given: &Given) -> Result<i64, String> {
+    match given {
+        Given::Bigint(text) => text.parse().or(Err(format!("{text} does not fit 64 bits"))),
+        Given::Number(text) => {
+            let safe = text.parse().ok().filter(|it: &i64| it.unsigned_abs() <= SAFE_INTEGER_MAX);
+            safe.ok_or(format!("{text} is no safe integer; give a whole number, or a bigint"))
+        }
+        _ => Err("give a bigint or a whole number".into()),
+    }
+}
+
+fn convert(given: &Given, ty: Type) -> Result<Value, String> {
+    let parse = |text| ty.parse(text).map_err(|cause| cause.to_string());
+    match (given, ty) {
+        (Given::Null, _) => Ok(Value::Null),
+        (_, Type::Int) => integer(given).map(Value::Int),
+        (Given::Boolean(value), Type::Bool) => Ok((*value).into()),
+        (Given::Number(text), Type::Real) => {
+            text.parse::<f64>().map(Value::from).map_err(|cause| cause.to_string())
+        }
+        (Given::String(text), Type::Text) => Ok(text.as_str().into()),
+        (Given::Bytes(text), Type::Bytes) => {
+            let bytes = BASE64_STANDARD.decode(text).map_err(|cause| cause.to_string())?;
+            Ok(bytes.as_slice().into())
+        }
+        (Given::Bigint(text), Type::Numeric) => parse(text),
+        (Given::String(text), _) if Type::LOGICAL.contains(&ty) => parse(text),
+        _ => Err(format!("give a {} for this {ty}", name_in_typescript(ty))),
+    }
+}
+
+/// What a value of this type arrives as.
+pub fn name_in_typescript(ty: Type) -> &'static str {
+    match ty {
+        Type::Bool => "boolean",
+        Type::Int => "bigint",
+        Type::Real => "number",
+        Type::Bytes => "Uint8Array",
+        Type::Text | Type::Date | Type::Timestamp | Type::Numeric | Type::Uuid => "string",
+    }
+}
+
+/// Appends a tag, and then eight bytes of a number or a [field](push_field).
+pub fn encode(value: &Value, out: &mut Vec<u8>) {
+    let mut push = |tag: Tag, bytes: &[u8]| {
+        let is_field = matches!(tag, Tag::Text | Tag::Bytes);
+        out.push(tag as u8);
+        if is_field { push_field(out, bytes) } else { out.extend(bytes) }
+    };
+    match value {
+        Value::Null => push(Tag::Null, &[]),
+        Value::Bool(value) => push(if *value { Tag::True } else { Tag::False }, &[]),
+        Value::Int(value) => push(Tag::Integer, &value.to_le_bytes()),
+        Value::Real(value) => push(Tag::Real, &value.get().to_le_bytes()),
+        Value::Text(text) => push(Tag::Text, text.as_bytes()),
+        Value::Bytes(bytes) => push(Tag::Bytes, bytes),
+        logical => push(Tag::Text, logical.logical_text().unwrap_or_default().as_bytes()),
+    }
+}
+
+/// Appends `bytes`, behind four bytes of their length.
+pub fn push_field(out: &mut Vec<u8>, bytes: &[u8]) {
+    out.extend((bytes.len() as u32).to_le_bytes());
+    out.extend(bytes);
+}
+
+/// Takes a [field](push_field) from the start of `bytes`.
+pub fn take_field<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = u32::from_le_bytes(bytes.split_off(..4)?.try_into().ok()?);
+    bytes.split_off(..length as usize)
+}

@@ -1,0 +1,9 @@
+
+-- Follows Pinecrest's application: a variable for each type and operation that it does not use.
+CREATE SET tags (a BOOLEAN, b BIGINT, c DOUBLE PRECISION, d TEXT, e BYTEA,
+                 f DATE, g TIMESTAMPTZ, h NUMERIC(6,2), i NUMERIC, j UUID);
+CREATE SET online (player BIGINT);
+CREATE TABLE best (player BIGINT PRIMARY KEY, score MAXIMUM);
+CREATE TABLE refunds (campaign BIGINT PRIMARY KEY, count COUNTER);
+GRANT SELECT, INSERT ON tags, online, best TO phone;
+GRANT SELECT ON tags, online, best TO operator;
