@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{WireError, wire};
+use crate::{OpenError, Storage, WireError, storage::require, wire};
 
 /// The first byte of every value. A folder has one version for all its records, so there this says
 /// nothing. No migration reaches what clients keep: a new form of that would take another tag.
@@ -42,4 +42,44 @@ pub(crate) fn padding_for(numbers: impl IntoIterator<Item = u64>) -> usize {
 pub(crate) fn decode_front<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), WireError> {
     let body = bytes.strip_prefix(&[TAG]).ok_or(WireError::Malformed)?;
     postcard::take_from_bytes(body).map_err(|_| WireError::Malformed)
+}
+
+/// The record under `key`, if there is one. `what` names it, should it be damaged.
+pub(crate) fn load<T: DeserializeOwned>(
+    key: &[u8],
+    what: &'static str,
+    disk: &mut dyn Storage,
+) -> Result<Option<T>, OpenError> {
+    disk.get(key).map(|record| decode(&record).or(Err(OpenError::Damaged(what)))).transpose()
+}
+
+/// Visits each key with `prefix`, and its record. `visit` gives `None` for one that is damaged.
+pub(crate) fn load_each(
+    prefix: &[u8],
+    what: &'static str,
+    disk: &mut dyn Storage,
+    mut visit: impl FnMut(&[u8], &[u8]) -> Option<()>,
+) -> Result<(), OpenError> {
+    let mut is_sound = true;
+    disk.scan(prefix, &mut |key, record| is_sound &= visit(key, record).is_some());
+    if is_sound { Ok(()) } else { Err(OpenError::Damaged(what)) }
+}
+
+/// As [`load`], once the replica is running: damage fails the commit.
+pub(crate) fn read<T: DeserializeOwned>(
+    key: &[u8],
+    what: &'static str,
+    disk: &mut dyn Storage,
+) -> Option<T> {
+    require(load(key, what, disk).ok(), what, disk)?
+}
+
+/// The same for [`load_each`].
+pub(crate) fn read_each(
+    prefix: &[u8],
+    what: &'static str,
+    disk: &mut dyn Storage,
+    visit: impl FnMut(&[u8], &[u8]) -> Option<()>,
+) -> Option<()> {
+    require(load_each(prefix, what, disk, visit).ok(), what, disk)
 }

@@ -14,11 +14,15 @@ use driftwood_lattice::Lattice;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 /// A seat in the cluster. Seats move between machines, and are numbered from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct EdgeId(pub u16);
 
 /// A ledger: the place where some devices' updates are counted. Numbered from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct LedgerId(pub u16);
 
 /// The edges, and the keepers of each ledger. Of two layouts, the later version wins.

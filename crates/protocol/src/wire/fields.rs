@@ -38,6 +38,55 @@ macro_rules! fields {
 }
 pub(crate) use fields;
 
+/// Implements [`Wire`] for an enum whose variants each hold one value, and go to the wire variant of that name.
+///
+/// `in Message.field` names the message whose only field that `oneof` is, if the enum stands for the message.
+macro_rules! variants {
+    ($type:ty => $oneof:ty { $($variant:ident),+ $(,)? } $(in $module:ident::$message:ident.$field:ident)?) => {
+        impl $crate::wire::Wire for $type {
+            type Proto = $crate::wire::variants!(@or Option<$oneof> $(, $module::$message)?);
+
+            fn to_wire(&self) -> Self::Proto {
+                let form = Some(match self {
+                    $(Self::$variant(it) => <$oneof>::$variant($crate::wire::fields::write(it)),)+
+                });
+                $(let form = $module::$message { $field: form };)?
+                form
+            }
+
+            fn from_wire(form: Self::Proto) -> Result<Self, $crate::WireError> {
+                type Oneof = $oneof;
+                Ok(match form$(.$field)?.ok_or($crate::WireError::Unknown)? {
+                    $(Oneof::$variant(it) => Self::$variant($crate::wire::fields::read(it)?),)+
+                })
+            }
+        }
+    };
+    (@or $default:ty) => { $default };
+    (@or $default:ty, $given:ty) => { $given };
+}
+pub(crate) use variants;
+
+/// Implements [`Wire`] for an enum without values. A wire value that it does not list is malformed.
+macro_rules! numbered {
+    ($type:ty => $proto:ty { $($variant:ident),+ }) => {
+        impl $crate::wire::Wire for $type {
+            type Proto = i32;
+
+            fn to_wire(&self) -> i32 {
+                i32::from(match self { $(Self::$variant => <$proto>::$variant,)+ })
+            }
+
+            fn from_wire(number: i32) -> Result<Self, $crate::WireError> {
+                <$proto>::try_from(number).or(Err($crate::WireError::Unknown))?;
+                let mut all = [$(Self::$variant),+].into_iter();
+                all.find(|it| it.to_wire() == number).ok_or($crate::WireError::Malformed)
+            }
+        }
+    };
+}
+pub(crate) use numbered;
+
 pub(crate) fn write<T: Wire>(value: &T) -> T::Proto {
     value.to_wire()
 }

@@ -7,7 +7,7 @@ pub(crate) mod fields;
 
 pub(crate) use convert::{Wire, or_default, required, unless_default};
 pub(crate) use device::{decode_delimited, encode_delimited};
-pub(crate) use fields::fields;
+pub(crate) use fields::{fields, numbered, variants};
 use serde::Serialize;
 
 /// The first byte of every message. Messages grow by fields and features, so it is not meant to

@@ -70,6 +70,7 @@ const SETTLE_MS: u64 = 150;
 /// Batches held for ledgers that this edge has not heard of. Some may never exist.
 const STRAYS_MAX: usize = 1024;
 
+#[derive(Default)]
 pub(super) struct Ledgers {
     me: EdgeId,
     layout: Layout,
@@ -137,15 +138,24 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Result<Self, OpenError> {
-        let mut pending = PendingLog::open(io.disk, io.now + RETRY_MS)?;
-        let layout = charter.layout.clone();
-        let seals = Self::decode_seals(&charter.seals, &BTreeMap::new(), &mut tree.cells);
-        let mut books = BTreeMap::new();
+        let layout = &charter.layout;
+        let mut ledgers = Self {
+            me,
+            layout: layout.clone(),
+            members: Neighbours::new(layout, &tree.shape, me).members,
+            is_alone,
+            tuning,
+            pending: PendingLog::open(io.disk, io.now + RETRY_MS)?,
+            seals: Self::decode_seals(&charter.seals, &BTreeMap::new(), &mut tree.cells),
+            overlaid: Self::load_overlaid(io.disk)?,
+            arrivals_before_files: u64::MAX,
+            ..Self::default()
+        };
         for ledger in layout.ledgers_of(me) {
-            let mates = layout.keepers(ledger).iter().copied().filter(|&edge| edge != me).collect();
+            let mates = ledgers.mates_in(ledger);
             let mut book = Book::open(ledger, mates, tuning.retained_bytes, &mut tree.cells, io)?;
-            book.seal = seals.get(&ledger).filter(|_| book.is_sealed()).cloned();
-            book.recount(&mut pending, tree, io.disk);
+            book.seal = ledgers.seals.get(&ledger).filter(|_| book.is_sealed()).cloned();
+            book.recount(&mut ledgers.pending, tree, io.disk);
             book.presume_bare();
             if vouched {
                 // If it is still catching up, it has forgotten whether a mate was in doubt too.
@@ -155,44 +165,15 @@ impl Ledgers {
                 book.await_mates();
                 book.checkpoint(&mut tree.cells, io.disk);
             }
-            books.insert(ledger, book);
+            ledgers.books.insert(ledger, book);
         }
-        let mut given_up = BTreeMap::new();
-        for ledger in layout.ledgers().filter(|ledger| !books.contains_key(ledger)) {
-            if Book::is_stored(ledger, io.disk) {
-                given_up.insert(ledger, Book::open(ledger, vec![], 0, &mut tree.cells, io)?.into());
+        for ledger in layout.ledgers() {
+            if !ledgers.keeps(ledger) && Book::is_stored(ledger, io.disk) {
+                let book = Book::open(ledger, vec![], 0, &mut tree.cells, io)?;
+                ledgers.given_up.insert(ledger, book.into());
             }
         }
-        let mut ledgers = Self {
-            me,
-            members: Neighbours::new(&layout, &tree.shape, me).members,
-            layout,
-            is_alone,
-            tuning,
-            books,
-            given_up,
-            pending,
-            barrier: Barrier::default(),
-            awaiting_stand_in: BTreeSet::new(),
-            enclosed_edits: Vec::new(),
-            merging: Merging::default(),
-            former: Withheld::default(),
-            overlaid: Self::load_overlaid(io.disk)?,
-            has_released: false,
-            shortfalls: Shortfalls::open(tree, io.disk)?,
-            retry_queues: BTreeMap::new(),
-            recopies: VecDeque::new(),
-            offers: BTreeMap::new(),
-            served_until: BTreeMap::new(),
-            destroyed: BTreeSet::new(),
-            seals,
-            answers: Answers::default(),
-            undrained: BTreeSet::new(),
-            arrivals_before_run: BTreeMap::new(),
-            paged: BTreeMap::new(),
-            arrivals_by_round: ArrivalsByRound::default(),
-            arrivals_before_files: u64::MAX,
-        };
+        ledgers.shortfalls = Shortfalls::open(tree, io.disk)?;
         ledgers.load_former(tree, io.disk);
         ledgers.open_barrier(io);
         ledgers.recopy(ledgers.pending.ids().collect(), io.now);
@@ -219,6 +200,10 @@ impl Ledgers {
 
     pub fn holds(&self, id: BatchId) -> bool {
         self.pending.get(id).is_some()
+    }
+
+    fn has_folded(&self, id: BatchId) -> bool {
+        self.books.get(&id.ledger).is_some_and(|book| book.has_folded(id.writer, id.run()))
     }
 
     /// Whether it holds a batch with any of these stamps.
@@ -285,8 +270,7 @@ impl Ledgers {
     ) -> bool {
         let id = batch.id;
         let book = self.books.get(&id.ledger);
-        let is_folded = book.is_some_and(|book| book.has_folded(id.writer, id.run()));
-        let is_new = !id.run().is_empty() && !is_folded && !self.holds(id);
+        let is_new = !id.run().is_empty() && !self.has_folded(id) && !self.holds(id);
         let forked = book.is_some_and(|book| book.contradicts(batch, updates));
         if forked {
             io.note("writers_forked");
@@ -416,12 +400,9 @@ impl Ledgers {
         self.arrivals_before_run.insert(peer, self.pending.arrivals);
         self.given_up.values_mut().for_each(|it| _ = it.checks.remove(&peer));
         if self.layout.is_retired(self.me) {
-            for id in Vec::from_iter(self.pending.ids()) {
-                self.pending
-                    .get_mut(id)
-                    .into_iter()
-                    .for_each(|it| it.counted_by.retain(|&it| it != peer));
-            }
+            Vec::from_iter(self.pending.ids())
+                .into_iter()
+                .for_each(|id| self.pending.forget_answer(id, peer));
         }
         self.books.values_mut().for_each(|it| it.third_copy.forget_holder(peer));
         for book in self.books.values_mut().filter(|book| book.mates.contains(&peer)) {
@@ -431,9 +412,7 @@ impl Ledgers {
                 book.await_mates();
             }
             for id in Vec::from_iter(self.pending.of_ledger(book.id)) {
-                if let Some(held) = self.pending.get_mut(id) {
-                    held.counted_by.retain(|&mate| mate != peer);
-                }
+                self.pending.forget_answer(id, peer);
                 self.retry_queues.entry(peer).or_default().ask_again(id, now);
             }
         }
@@ -499,15 +478,12 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Vec<FoldedAnswer> {
-        for ask in asks {
-            if let Some(book) = self.books.get_mut(&ask.ledger) {
-                book.await_if_short(asker, ask, &mut tree.cells, io);
-            }
-        }
-        let asked = asks.iter().filter_map(|ask| Some((self.books.get(&ask.ledger)?, ask)));
-        asked
-            .map(|(book, ask)| book.answer(asker, ask, &self.pending, &mut tree.cells, io))
-            .collect()
+        let answer = |ask: &FoldedAsk| {
+            let book = self.books.get_mut(&ask.ledger)?;
+            book.await_if_short(asker, ask, &mut tree.cells, io);
+            Some(book.answer(asker, ask, &self.pending, &mut tree.cells, io))
+        };
+        asks.iter().filter_map(answer).collect()
     }
 
     /// See [`Book::must_ask_again`].
@@ -525,11 +501,8 @@ impl Ledgers {
         if !book.ahead.is_empty() {
             // This may be a backup from a pact whose two disks were lost. The mates have then folded
             // on without what the pair had, and only those batches can bring the books together.
-            for batch in book.take_retained(io.disk) {
-                if !self.holds(batch.id) {
-                    self.pending.insert(&batch, Runs::default(), None, io.disk);
-                    self.ask_afresh(batch.id, tree, io);
-                }
+            for id in self.pending.take_back_retained(answer.ledger, io.disk) {
+                self.ask_afresh(id, tree, io);
             }
         }
     }
@@ -559,17 +532,12 @@ impl Ledgers {
             let is_full = self.pending.weight_bytes(book.id) > self.tuning.unfolded_bytes;
             let ledger = book.id;
             let can_fold = |partner, arrivals| {
-                let held = self
-                    .pending
-                    .of_ledger(ledger)
-                    .filter_map(|id| Some((id, self.pending.get(id)?)));
-                held.filter(|(_, it)| it.arrival < arrivals && !it.counted.is_empty()).all(
-                    |(id, it)| {
-                        let must_wait =
-                            self.barrier.is_exposed(id) && with_stand_ins.contains(&ledger);
-                        it.counted_by.contains(&partner) && !must_wait
-                    },
-                )
+                let held = self.pending.held(ledger);
+                let mut earlier =
+                    held.filter(|(_, it)| it.arrival < arrivals && !it.counted.is_empty());
+                let must_wait =
+                    |id| self.barrier.is_exposed(id) && with_stand_ins.contains(&ledger);
+                earlier.all(|(id, it)| it.counted_by.contains(&partner) && !must_wait(id))
             };
             let earlier = (self.pending.arrivals, can_fold);
             let is_freed = book.mind_pact(is_full, earlier, &mut tree.cells, io);

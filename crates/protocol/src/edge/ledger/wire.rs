@@ -2,7 +2,7 @@
 
 use driftwood_wire::edge::{self as proto, marks, offered::Form, pact};
 
-use super::recovery::given_up::Copied;
+use super::recovery::given_up::{Copied, MarksAsk};
 use super::{
     FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Past, Pledge, Position,
     Summary, SummaryAsk, SummaryPage, loss::twins::Admissions,
@@ -14,7 +14,8 @@ use crate::{
     ranges::Runs,
     wire::{
         Wire, fields,
-        fields::{needed, opaque, read, write},
+        fields::{needed, read, write},
+        numbered, variants,
     },
 };
 
@@ -25,12 +26,20 @@ fields!(Holding => proto::Holding {
 } unused { may_be_hidden, is_undecided, under });
 fields!(Admissions => proto::Admissions { of_batch, of_others });
 fields!((BatchId, Runs) => proto::BatchRuns { id: needed, runs });
+fields!((Batch, Runs) => proto::Admitted { batch: needed, runs });
+variants!(Offered => Form { Id, Batch, Admitted, Inquiry, Held, Durable } in proto::Offered.form);
 
 fields!(FoldedAsk => proto::FoldedAsk { ledger, generation, ticket, digests, at_least: opaque });
 fields!(FoldedAnswer => proto::FoldedAnswer {
     ledger, generation, ticket, pledge, behind, differs, marks: opaque, totals: opaque,
     doubts: opaque, lost_totals: opaque, doubts_by_writer: opaque, applied: opaque, is_in_doubt, past,
 } unused { unproven });
+numbered!(Pledge => proto::Pledge { Pledged, Bound });
+numbered!(Past => proto::Past { Unknown, Missing, Known, Inherited, Sealed });
+
+variants!(MarksMessage => marks::Message { Ask, Reached, Want, Folded, Copy, Copied });
+fields!(MarksAsk => proto::MarksAsk { nonce, marks: opaque });
+fields!(Copied => proto::Copied { nonce, lacked: opaque, held_as, lacks_entries });
 
 fields!(SummaryAsk => proto::SummaryAsk { ledger, updates: defaulted });
 fields!((LedgerId, Summary) => proto::LedgerSummary { ledger, summary: opaque });
@@ -66,35 +75,6 @@ impl Wire for Runs {
     }
 }
 
-impl Wire for Offered {
-    type Proto = proto::Offered;
-
-    fn to_wire(&self) -> Self::Proto {
-        let form = match self {
-            Self::Id(id) => Form::Id(write(id)),
-            Self::Batch(batch) => Form::Batch(write(batch)),
-            Self::Admitted(batch, runs) => {
-                Form::Admitted(proto::Admitted { batch: needed::write(batch), runs: write(runs) })
-            }
-            Self::Inquiry(batch) => Form::Inquiry(write(batch)),
-            Self::Held(id) => Form::Held(write(id)),
-            Self::Durable(id) => Form::Durable(write(id)),
-        };
-        proto::Offered { form: Some(form) }
-    }
-
-    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
-        Ok(match proto.form.ok_or(WireError::Unknown)? {
-            Form::Id(id) => Self::Id(read(id)?),
-            Form::Batch(batch) => Self::Batch(read(batch)?),
-            Form::Admitted(it) => Self::Admitted(needed::read(it.batch)?, read(it.runs)?),
-            Form::Inquiry(batch) => Self::Inquiry(read(batch)?),
-            Form::Held(id) => Self::Held(read(id)?),
-            Form::Durable(id) => Self::Durable(read(id)?),
-        })
-    }
-}
-
 impl Wire for PactMessage {
     type Proto = Option<pact::Message>;
 
@@ -115,91 +95,6 @@ impl Wire for PactMessage {
             pact::Message::Parted(it) => Self::Parted(it),
             pact::Message::YouAreBehind(it) => Self::YouAreBehind(it),
             pact::Message::Covered(it) => Self::Covered(it),
-        })
-    }
-}
-
-impl Wire for MarksMessage {
-    type Proto = Option<marks::Message>;
-
-    fn to_wire(&self) -> Self::Proto {
-        Some(match self {
-            Self::Ask { nonce, marks } => {
-                marks::Message::Ask(proto::MarksAsk { nonce: *nonce, marks: opaque::write(marks) })
-            }
-            Self::Reached { nonce } => marks::Message::Reached(*nonce),
-            Self::Want(ask) => marks::Message::Want(write(ask)),
-            Self::Folded(answer) => marks::Message::Folded(write(answer)),
-            Self::Copy(answer) => marks::Message::Copy(write(answer)),
-            Self::Copied(Copied { nonce, lacked, held_as, lacks_entries }) => {
-                marks::Message::Copied(proto::Copied {
-                    nonce: *nonce,
-                    lacked: opaque::write(lacked),
-                    held_as: *held_as,
-                    lacks_entries: *lacks_entries,
-                })
-            }
-        })
-    }
-
-    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
-        Ok(match proto.ok_or(WireError::Unknown)? {
-            marks::Message::Ask(it) => {
-                Self::Ask { nonce: it.nonce, marks: opaque::read(it.marks)? }
-            }
-            marks::Message::Reached(nonce) => Self::Reached { nonce },
-            marks::Message::Want(ask) => Self::Want(read(ask)?),
-            marks::Message::Folded(answer) => Self::Folded(read(answer)?),
-            marks::Message::Copy(answer) => Self::Copy(read(answer)?),
-            marks::Message::Copied(it) => Self::Copied(Copied {
-                nonce: it.nonce,
-                lacked: opaque::read(it.lacked)?,
-                held_as: it.held_as,
-                lacks_entries: it.lacks_entries,
-            }),
-        })
-    }
-}
-
-impl Wire for Pledge {
-    type Proto = i32;
-
-    fn to_wire(&self) -> i32 {
-        i32::from(match self {
-            Self::Pledged => proto::Pledge::Pledged,
-            Self::Bound => proto::Pledge::Bound,
-        })
-    }
-
-    fn from_wire(number: i32) -> Result<Self, WireError> {
-        match number.try_into().or(Err(WireError::Unknown))? {
-            proto::Pledge::Unspecified => Err(WireError::Malformed),
-            proto::Pledge::Pledged => Ok(Self::Pledged),
-            proto::Pledge::Bound => Ok(Self::Bound),
-        }
-    }
-}
-
-impl Wire for Past {
-    type Proto = i32;
-
-    fn to_wire(&self) -> i32 {
-        i32::from(match self {
-            Self::Unknown => proto::Past::Unknown,
-            Self::Missing => proto::Past::Missing,
-            Self::Known => proto::Past::Known,
-            Self::Inherited => proto::Past::Inherited,
-            Self::Sealed => proto::Past::Sealed,
-        })
-    }
-
-    fn from_wire(number: i32) -> Result<Self, WireError> {
-        Ok(match number.try_into().or(Err(WireError::Unknown))? {
-            proto::Past::Unknown => Self::Unknown,
-            proto::Past::Missing => Self::Missing,
-            proto::Past::Known => Self::Known,
-            proto::Past::Inherited => Self::Inherited,
-            proto::Past::Sealed => Self::Sealed,
         })
     }
 }

@@ -34,6 +34,7 @@ use crate::{
 /// log is no longer waited for. It keeps that log, and the exporter drains it.
 const FORMER_KEEPER_MS: u64 = 20_000;
 
+#[derive(Default)]
 pub(in crate::edge) struct Refill {
     ledger: LedgerId,
     has_gaps: bool,

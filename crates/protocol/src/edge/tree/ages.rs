@@ -95,8 +95,7 @@ impl Ages {
         if self.siblings.get(&node).is_some_and(|it| it.is_given_up) {
             return Millis::MAX;
         }
-        let is_under =
-            |below| std::iter::successors(Some(below), |&it| shape.parent(it)).any(|it| it == node);
+        let is_under = |below: Node| shape.above(below).any(|it| it == node);
         let heard = self.siblings.iter().filter(|&(&it, _)| is_under(it)).map(|(_, it)| it.as_of);
         let oldest = heard.chain(self.late_since.map(Some)).fold(Some(self.round_at), Option::min);
         oldest.map_or(Millis::MAX, |at| now.saturating_sub(at))

@@ -403,6 +403,20 @@ impl Cells {
         slots.into_iter().zip(totals)
     }
 
+    /// What [`Self::resolve`] gives, by slot.
+    pub fn vector(&mut self, entries: &Entries) -> Vector<u64> {
+        let mut totals = Vector::default();
+        totals.raise(self.resolve(entries));
+        totals
+    }
+
+    /// Counts `amounts` in `totals`, each as its cell combines.
+    pub fn add(&self, totals: &mut Vector<u64>, amounts: impl Iterator<Item = (Slot, u64)>) {
+        for (slot, amount) in amounts.filter(|it| it.1 > 0) {
+            *totals.entry(slot) = self.combine(slot).apply(totals.get(slot), amount);
+        }
+    }
+
     /// Adds the slots of some keys. Bits are cheap to forge, so there may be at most `most` of them.
     fn push_named(
         &mut self,

@@ -5,11 +5,7 @@
 use driftwood_flow::Date;
 
 use super::{Entries, Node, Slot, Tree, Vector};
-use crate::{
-    Storage,
-    storage::{Space, require},
-    stored,
-};
+use crate::{Storage, storage::Space, stored};
 
 /// The slots that have just lost their cells.
 pub(in crate::edge) struct ClosedSlots {
@@ -70,13 +66,12 @@ impl Tree {
     /// counted, which must not come back as something that was heard.
     fn filter_stored(&mut self, disk: &mut dyn Storage) {
         let mut records = Vec::new();
-        disk.scan(&Space::Tree.key(&[]), &mut |key, record| {
-            records.push((key.to_vec(), stored::decode::<(Node, Entries)>(record).ok()));
+        stored::read_each(&Space::Tree.key(&[]), "totals", disk, |_, record| {
+            stored::decode::<(Node, Entries)>(record).ok().map(|it| records.push(it))
         });
-        for (key, record) in records {
-            let Some((node, entries)) = require(record, "totals", disk) else { continue };
+        for (node, entries) in records {
             let open = self.cells.resolve(&entries).filter(|&(_, total)| total > 0).collect();
-            disk.put(&key, &stored::encode(&(node, self.cells.entries_of(open))));
+            Self::store(node, &self.cells.entries_of(open), disk);
         }
     }
 }

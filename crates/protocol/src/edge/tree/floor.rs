@@ -7,14 +7,11 @@ use crate::{OpenError, Storage, storage::Space, stored};
 
 /// Adds up the records, each of which has the rises since the one before.
 pub(super) fn load(cells: &mut Cells, disk: &mut dyn Storage) -> Result<Counts, OpenError> {
-    let (mut floor, mut result) = (Counts::default(), Ok(()));
-    disk.scan(&Space::Floor.key(&[]), &mut |_, record| match stored::decode(record) {
-        Ok(rises) => {
-            for (slot, rise) in cells.resolve(&rises) {
-                floor.set(slot, floor.get(slot).saturating_add(rise));
-            }
-        }
-        Err(_) => result = Err(OpenError::Damaged("log of totals")),
-    });
-    result.map(|()| floor)
+    let mut floor = Counts::default();
+    stored::load_each(&Space::Floor.key(&[]), "log of totals", disk, |_, record| {
+        let rises = cells.resolve(&stored::decode(record).ok()?);
+        rises.for_each(|(slot, rise)| floor.set(slot, floor.get(slot).saturating_add(rise)));
+        Some(())
+    })?;
+    Ok(floor)
 }

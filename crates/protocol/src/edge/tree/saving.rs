@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use driftwood_flow::Combine;
 
-use super::{Entries, Node, Slot, Tree, Vector};
+use super::{Entries, Node, Slot, Tree};
 use crate::{LedgerId, OpenError, Storage, Tuning, storage::Space, stored};
 
 /// The log is emptied when it is this many times as long as the records that replaced it last.
@@ -39,38 +39,32 @@ impl Saving {
 
 impl Tree {
     pub(super) fn load(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
-        let mut result = Ok(());
-        disk.scan(&Space::Tree.key(&[]), &mut |_, record| match stored::decode(record) {
-            Ok((node, entries)) => {
+        stored::load_each(&Space::Tree.key(&[]), "totals", disk, |_, record| {
+            let (node, entries) = stored::decode(record).ok()?;
+            if let Some(&place) = self.places.get(&node) {
+                self.merge(place, &entries);
+                self.nodes[place].is_unsaved = false;
+                self.saving.checkpoint_bytes += record.len();
+            }
+            Some(())
+        })?;
+        stored::load_each(&Space::Heard.key(&[]), "log of totals", disk, |_, record| {
+            for (node, entries) in stored::decode::<Vec<Heard>>(record).ok()? {
+                // Before storage version 11, the log also had totals of nodes that the edge does not hold.
                 if let Some(&place) = self.places.get(&node) {
                     self.merge(place, &entries);
-                    self.nodes[place].is_unsaved = false;
-                    self.saving.checkpoint_bytes += record.len();
                 }
             }
-            Err(_) => result = Err(OpenError::Damaged("totals")),
-        });
-        disk.scan(&Space::Heard.key(&[]), &mut |_, record| match stored::decode::<Vec<Heard>>(
-            record,
-        ) {
-            Ok(all) => {
-                for (node, entries) in &all {
-                    // Before storage version 11, the log also had totals of nodes that the edge does not hold.
-                    if let Some(&place) = self.places.get(node) {
-                        self.merge(place, entries);
-                    }
-                }
-                self.saving.records += 1;
-                self.saving.log_bytes += record.len();
-            }
-            Err(_) => result = Err(OpenError::Damaged("log of totals")),
-        });
+            self.saving.records += 1;
+            self.saving.log_bytes += record.len();
+            Some(())
+        })?;
         self.touched.take();
         let slots = Vec::from_iter(0..self.cells.len() as Slot);
         self.climb(&slots);
         self.saving.is_floor_ahead = slots.iter().any(|&it| self.floor.get(it) > self.others(it));
         self.meet_floor(&slots);
-        result
+        Ok(())
     }
 
     /// Stores what has just raised some siblings.
@@ -113,23 +107,20 @@ impl Tree {
         if !self.saving.is_floor_ahead {
             return;
         }
-        let total = |&slot: &Slot| {
-            let own = self.leaves.iter().map(|&leaf| self.nodes[leaf].values.get(slot));
-            let combine = self.cells.combine(slot);
-            (slot, own.fold(self.floor.get(slot), |sum, own| combine.apply(sum, own)))
-        };
-        let totals = Vec::from_iter(slots.iter().map(total));
+        let totals = Vec::from_iter(slots.iter().map(|&slot| (slot, self.on_floor(slot))));
         self.raise(self.nodes.len() - 1, totals.into_iter(), |_| {});
+    }
+
+    /// The floor and this edge's ledgers together.
+    fn on_floor(&self, slot: Slot) -> u64 {
+        let own = self.leaves.iter().map(|&leaf| self.nodes[leaf].values.get(slot));
+        own.fold(self.floor.get(slot), |sum, own| self.cells.combine(slot).apply(sum, own))
     }
 
     /// What the children of one of this edge's own nodes come to, for a sum. The node may be above that.
     pub fn sum_under(&self, node: Node, slot: Slot) -> u64 {
         let sum = self.nodes[self.places[&node]].sums.get(slot);
-        if node != self.shape.root() {
-            return sum;
-        }
-        let own = self.leaves.iter().map(|&leaf| self.nodes[leaf].values.get(slot));
-        sum.max(own.fold(self.floor.get(slot), u64::saturating_add))
+        if node == self.shape.root() { sum.max(self.on_floor(slot)) } else { sum }
     }
 
     /// What the ledgers that this edge does not keep are known to have counted.
@@ -186,11 +177,9 @@ impl Tree {
     /// Adds the totals of one of this edge's ledgers to the `sums` of its leaf, and of each node above.
     pub fn add_ledger_to(&mut self, ledger: LedgerId, sums: &mut BTreeMap<Node, Entries>) {
         for node in Vec::from_iter(self.shape.above(ledger)) {
-            let (entries, mut sum) = (sums.entry(node).or_default(), Vector::default());
-            self.cells.resolve(entries).for_each(|(slot, total)| *sum.entry(slot) = total);
-            for (slot, total) in self.published(ledger.into()).filter(|it| it.1 > 0) {
-                *sum.entry(slot) = self.cells.combine(slot).apply(sum.get(slot), total);
-            }
+            let entries = sums.entry(node).or_default();
+            let mut sum = self.cells.vector(entries);
+            self.cells.add(&mut sum, self.published(ledger.into()));
             *entries = self.cells.entries(|slot| sum.get(slot));
         }
     }

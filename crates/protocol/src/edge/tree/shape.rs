@@ -63,9 +63,9 @@ impl Shape {
         (node.level < self.root.level).then(|| Node { level: node.level + 1, index })
     }
 
-    /// A ledger's leaf, and each node from there to the root.
-    pub fn above(&self, ledger: LedgerId) -> impl Iterator<Item = Node> {
-        std::iter::successors(Some(ledger.into()), |&node| self.parent(node))
+    /// A node or a ledger's leaf, and each node from there to the root.
+    pub fn above(&self, below: impl Into<Node>) -> impl Iterator<Item = Node> {
+        std::iter::successors(Some(below.into()), |&node| self.parent(node))
     }
 
     pub fn ledgers_under(&self, node: Node) -> impl Iterator<Item = LedgerId> + use<> {
@@ -89,8 +89,7 @@ impl Shape {
 
     /// The lowest node that `edge` holds, at or above a ledger or a node.
     pub fn nearest(&self, edge: EdgeId, below: impl Into<Node>) -> Node {
-        let mut path = std::iter::successors(Some(below.into()), |&node| self.parent(node));
-        path.find(|&node| self.holds(edge, node)).unwrap_or(self.root())
+        self.above(below).find(|&node| self.holds(edge, node)).unwrap_or(self.root())
     }
 
     /// The nodes that `edge` holds but can only hear about.

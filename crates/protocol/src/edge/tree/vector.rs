@@ -68,6 +68,16 @@ impl<T: Copy + Default> Vector<T> {
     }
 }
 
+impl Vector<u64> {
+    /// Takes each of `totals` that is higher. Says whether there was any.
+    pub fn raise(&mut self, totals: impl IntoIterator<Item = (Slot, u64)>) -> bool {
+        totals.into_iter().fold(false, |has_risen, (slot, total)| {
+            let ours = self.entry(slot);
+            has_risen | (std::mem::replace(ours, total.max(*ours)) < total)
+        })
+    }
+}
+
 impl Counts {
     pub fn zeros(len: usize) -> Self {
         Self { low: Vector(vec![0; len]), high: Vector::default() }

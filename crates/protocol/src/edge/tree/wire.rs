@@ -8,10 +8,12 @@ use crate::{
     wire::{
         Wire, fields,
         fields::{maybe_opaque, opaque},
+        variants,
     },
 };
 
 fields!(Watch => proto::Watch { node, session, sent_at, has, wave });
+variants!(Has => watch::Has { UpTo, Totals });
 fields!((Node, Entries) => proto::NodeTotals { node, totals: opaque });
 fields!((Node, Buckets) => proto::NodeDigests { node, digests: needed });
 fields!((Node, u64) => proto::Unreached { node, digest });
@@ -72,23 +74,5 @@ impl Wire for Buckets {
 
     fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
         Ok(Self(proto.buckets))
-    }
-}
-
-impl Wire for Has {
-    type Proto = Option<watch::Has>;
-
-    fn to_wire(&self) -> Self::Proto {
-        Some(match self {
-            Self::UpTo(tick) => watch::Has::UpTo(*tick),
-            Self::Totals(digests) => watch::Has::Totals(digests.to_wire()),
-        })
-    }
-
-    fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
-        match proto.ok_or(WireError::Unknown)? {
-            watch::Has::UpTo(tick) => Ok(Self::UpTo(tick)),
-            watch::Has::Totals(digests) => Buckets::from_wire(digests).map(Self::Totals),
-        }
     }
 }

@@ -141,15 +141,11 @@ impl Marks {
 
     /// The folded marks of `ledger`.
     pub fn load(ledger: LedgerId, disk: &mut dyn Storage) -> Result<Self, OpenError> {
-        let mut marks = Some(Self::dense());
-        disk.scan(&Space::Marks.key(&[&ledger.0.to_be_bytes()]), &mut |key, record| match (
-            &mut marks,
-            decode(key, record),
-        ) {
-            (Some(marks), Some((_, writer, span))) => _ = marks.insert(writer, span),
-            _ => marks = None,
-        });
-        marks.ok_or(OpenError::Damaged("ledger"))
+        let (mut marks, prefix) = (Self::dense(), Space::Marks.key(&[&ledger.0.to_be_bytes()]));
+        stored::load_each(&prefix, "ledger", disk, |key, record| {
+            decode(key, record).map(|(_, writer, span)| _ = marks.insert(writer, span))
+        })?;
+        Ok(marks)
     }
 
     /// Stores the writer's span that starts above `after`, or that there no longer is one.

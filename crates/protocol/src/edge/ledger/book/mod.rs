@@ -17,17 +17,18 @@ use std::{
     sync::Arc,
 };
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
 use super::{
     loss::comparison::Comparison,
+    loss::doubts::DoubtRecord,
     loss::sealing::Seal,
     loss::summary::Summary,
     loss::summary_log::Sending,
     recovery::adoption::Closing,
     recovery::late_copy::RecoveryLog,
     recovery::pact::Talks,
-    recovery::third_copy::ThirdCopy,
+    recovery::third_copy::{DURABLE, ThirdCopy},
     spooling::spool_folded,
     state::{Keeper, Past, StoredState},
     visibility::showing::Unshown,
@@ -53,8 +54,15 @@ use totals::Totals;
 /// The longest that folded batches stay on disk.
 pub(super) const CHECKPOINT_MS: u64 = 5000;
 
+/// The tags of a sealed book's records. Each writer's count of doubts follows the last.
+const ADDED: &[u8] = b"+";
+const LOST_TOTALS: &[u8] = b"!";
+const PROVISIONAL: &[u8] = b"?";
+const DOUBTS: &[u8] = b"d";
+
 /// Only this file changes the marks and the folded totals. Each public field is the state of one module
 /// beside it, or is read by all.
+#[derive(Default)]
 pub(super) struct Book {
     pub id: LedgerId,
     pub mates: Vec<EdgeId>,
@@ -68,10 +76,8 @@ pub(super) struct Book {
     folded_totals: Totals,
     /// If the ledger is sealed. The applied totals then include an old summary's, and the folded do not.
     pub seal: Option<Arc<Seal>>,
-    /// What a sealed book has folded without counting it.
-    folded_doubts: Vector<u64>,
-    /// How many of each writer's folded updates a sealed book has in doubt, unless that is none.
-    doubts_by_writer: BTreeMap<WriterId, u64>,
+    /// Among the folded updates of a sealed book.
+    pub doubts: DoubtRecord,
 
     /// For a sealed book: the greatest total of each cell that it has found to have outlived its writes.
     pub lost_totals: Vector<u64>,
@@ -91,7 +97,7 @@ pub(super) struct Book {
     pub unshown: Unshown,
     pub comparison: Comparison,
     pub refill: Refill,
-    recent: RecentSlices,
+    pub recent: RecentSlices,
     /// Batches with nothing more to fold, which stay until others that they overlap are folded.
     lingering: BTreeSet<BatchId>,
     unsaved: Unsaved,
@@ -101,41 +107,22 @@ pub(super) struct Book {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct StoredBook {
     state: StoredState,
-    /// Those of a sealed book are its doubts. What it has counted is under [`added_key`].
+    /// Those of a sealed book are its doubts. What it has counted is under [`ADDED`].
     totals: Entries,
 }
 
-fn added_key(ledger: LedgerId) -> Vec<u8> {
-    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"+"])
+/// The key of a [`StoredBook`] if `tag` is empty, and else of a record that is erased with it.
+pub(super) fn book_key(ledger: LedgerId, tag: &[u8]) -> Vec<u8> {
+    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), tag])
 }
 
-fn lost_totals_key(ledger: LedgerId) -> Vec<u8> {
-    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"!"])
-}
-
-fn provisional_key(ledger: LedgerId) -> Vec<u8> {
-    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"?"])
-}
-
-/// `writer` is empty for the prefix of them all.
-fn doubts_key(ledger: LedgerId, writer: &[u8]) -> Vec<u8> {
-    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"d", writer])
-}
-
-/// The records whose keys are `prefix` and a writer.
-fn scan_writers<T: DeserializeOwned, All: Default + Extend<(WriterId, T)>>(
-    prefix: &[u8],
+/// The totals under a [`book_key`], which are zero if there is no such record.
+pub(super) fn load_totals(
+    key: &[u8],
+    cells: &mut Cells,
     disk: &mut dyn Storage,
-) -> Result<All, OpenError> {
-    let mut all = Some(All::default());
-    disk.scan(
-        prefix,
-        &mut |key, record| match (&mut all, key.last_chunk(), stored::decode(record)) {
-            (Some(all), Some(&writer), Ok(value)) => all.extend([(WriterId(writer), value)]),
-            _ => all = None,
-        },
-    );
-    all.ok_or(OpenError::Damaged("ledger"))
+) -> Result<Vector<u64>, OpenError> {
+    Ok(cells.vector(&stored::load(key, "ledger", disk)?.unwrap_or_default()))
 }
 
 /// What has been folded since the last checkpoint.
@@ -149,7 +136,7 @@ struct Unsaved {
 
 impl Book {
     pub fn is_stored(id: LedgerId, disk: &mut dyn Storage) -> bool {
-        disk.get(&Space::Ledgers.key(&[&id.0.to_be_bytes()])).is_some()
+        disk.get(&book_key(id, &[])).is_some()
     }
 
     /// Reads the folded part. [`Self::recount`] must follow.
@@ -160,79 +147,44 @@ impl Book {
         cells: &mut Cells,
         io: &mut Io,
     ) -> Result<Self, OpenError> {
-        let damaged = || OpenError::Damaged("ledger");
-        let record = io.disk.get(&Space::Ledgers.key(&[&id.0.to_be_bytes()]));
-        let record =
-            record.map(|record| stored::decode(&record)).transpose().map_err(|_| damaged())?;
-        let StoredBook { state, totals } = record.unwrap_or_default();
-        let folded_marks = Marks::load(id, io.disk)?;
-        let (totals, doubts) = if state.past == Past::Sealed {
-            let added = io.disk.get(&added_key(id)).map(|record| stored::decode(&record));
-            (added.transpose().map_err(|_| damaged())?.unwrap_or_default(), totals)
-        } else {
-            (totals, Entries::default())
-        };
-        let (mut folded_totals, mut folded_doubts) = (Totals::default(), Vector::default());
-        cells.resolve(&doubts).for_each(|(slot, n)| *folded_doubts.entry(slot) = n);
-        cells.resolve(&totals).for_each(|(slot, n)| *folded_totals.settle().entry(slot) = n);
-        let (record, mut lost_totals) = (io.disk.get(&lost_totals_key(id)), Vector::default());
-        if let Some(record) = record {
-            let entries = stored::decode(&record).map_err(|_| damaged())?;
-            cells.resolve(&entries).for_each(|(slot, n)| *lost_totals.entry(slot) = n);
+        let StoredBook { state, totals } =
+            stored::load(&book_key(id, &[]), "ledger", io.disk)?.unwrap_or_default();
+        let mut book = Self::new(id, mates, retained_bytes, io);
+        let mut totals = cells.vector(&totals);
+        if state.past == Past::Sealed {
+            let added = load_totals(&book_key(id, ADDED), cells, io.disk)?;
+            book.doubts.recorded = std::mem::replace(&mut totals, added);
         }
-        let mut book = Self {
-            lost_totals,
-            folded_marks,
-            folded_totals,
-            folded_doubts,
-            doubts_by_writer: scan_writers(&doubts_key(id, &[]), io.disk)?,
-
-            third_copy: ThirdCopy::open(id, cells, io.disk)?,
-            recovery_log: RecoveryLog::open(id, io),
-            ..Self::new(id, mates, retained_bytes, io)
-        };
+        (book.folded_marks, *book.folded_totals.settle()) = (Marks::load(id, io.disk)?, totals);
+        book.lost_totals = load_totals(&book_key(id, LOST_TOTALS), cells, io.disk)?;
+        stored::load_each(&book_key(id, DOUBTS), "ledger", io.disk, |key, record| {
+            book.doubts.set(WriterId(*key.last_chunk()?), stored::decode(record).ok()?);
+            Some(())
+        })?;
+        book.third_copy.durable_totals = load_totals(&book_key(id, DURABLE), cells, io.disk)?;
+        book.recovery_log = RecoveryLog::open(id, io);
         let is_muted = state.past == Past::Missing && Summary::is_coarse(id, io.disk);
-        book.resume(state, io.disk.get(&provisional_key(id)).is_some(), is_muted);
+        book.resume(state, io.disk.get(&book_key(id, PROVISIONAL)).is_some(), is_muted);
         Ok(book)
     }
 
     /// A book that has counted nothing.
     pub fn new(id: LedgerId, mates: Vec<EdgeId>, retained_bytes: usize, io: &mut Io) -> Self {
+        let (talks, refill) = (Talks::new(io), Refill::open(id, io.disk));
         Self {
             id,
             mates,
             retained_bytes,
-            keeper: Keeper::default(),
-            talks: Talks::new(io),
-            third_copy: ThirdCopy::default(),
-            recovery_log: None,
+            talks,
+            refill,
             folded_marks: Marks::dense(),
-            folded_totals: Totals::default(),
-            seal: None,
-            folded_doubts: Vector::default(),
-            doubts_by_writer: BTreeMap::new(),
-
-            lost_totals: Vector::default(),
-            sending: Sending::default(),
-            lacked: None,
-            generation: 0,
-            ahead: Marks::default(),
-            closing: BTreeMap::new(),
-            applied_marks: Marks::default(),
-            applied_totals: Totals::default(),
-            withheld: Withheld::default(),
-            unshown: Unshown::default(),
-            comparison: Comparison::default(),
-            refill: Refill::open(id, io.disk),
-            recent: RecentSlices::default(),
-            lingering: BTreeSet::new(),
-            unsaved: Unsaved::default(),
+            ..Self::default()
         }
     }
 
     /// Takes the book off the disk, with the batches that have gone into it.
     pub fn erase(self, disk: &mut dyn Storage) {
-        disk.delete_prefix(&Space::Ledgers.key(&[&self.id.0.to_be_bytes()]));
+        disk.delete_prefix(&book_key(self.id, &[]));
         disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
         self.unsaved.batches.into_iter().for_each(|id| PendingLog::erase(id, disk));
     }
@@ -241,23 +193,26 @@ impl Book {
     pub fn start_afresh(&mut self, pending: &mut PendingLog, tree: &mut Tree, io: &mut Io) {
         io.note("old_books_given_up");
         io.disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
-        io.disk.delete_prefix(&doubts_key(self.id, &[]));
+        io.disk.delete_prefix(&book_key(self.id, DOUBTS));
         self.folded_marks = Marks::dense();
-        (self.folded_totals, self.doubts_by_writer) = Default::default();
-        (self.folded_doubts, self.ahead) = Default::default();
+        (self.folded_totals, self.doubts, self.ahead) = Default::default();
         self.await_mates();
-        self.checkpoint(&mut tree.cells, io.disk);
-        tree.save(io.disk);
-        self.recount(pending, tree, io.disk);
+        self.rebuild(pending, tree, io.disk);
+    }
+
+    /// Stores a folded part that has been replaced, and counts on from that.
+    pub fn rebuild(&mut self, pending: &mut PendingLog, tree: &mut Tree, disk: &mut dyn Storage) {
+        self.checkpoint(&mut tree.cells, disk);
+        // It may now count less than it has shown, as when a mate has counted a clone's twin.
+        tree.save(disk);
+        self.recount(pending, tree, disk);
     }
 
     /// Works out the applied part afresh, from the folded part and the pending log.
     pub fn recount(&mut self, pending: &mut PendingLog, tree: &mut Tree, disk: &mut dyn Storage) {
         (self.applied_marks, self.lingering) = Default::default();
         let mut totals = self.folded_totals.to_vector();
-        for (slot, base) in self.seal.iter().flat_map(|seal| seal.beside_book()) {
-            *totals.entry(slot) = tree.cells.combine(slot).apply(totals.get(slot), base);
-        }
+        tree.cells.add(&mut totals, self.seal.iter().flat_map(|seal| seal.beside_book()));
         self.applied_totals = Totals::followed(totals);
         self.sending.restart();
         self.withheld = Withheld::default();
@@ -279,10 +234,7 @@ impl Book {
             let [start, end] = [run.after, run.last].map(|seq| Mark { seq, chain: 0 });
             Span { start, end }
         };
-        let held = pending
-            .of_ledger(self.id)
-            .filter_map(|id| Some((id, pending.get(id)?.admitted.clone())));
-        let held = Vec::from_iter(held);
+        let held = Vec::from_iter(pending.held(self.id).map(|(id, it)| (id, it.admitted.clone())));
         let admitted =
             held.iter().flat_map(|(id, runs)| runs.iter().map(|it| (id.writer, bare(it))));
         let mut taken = Marks::from_iter(admitted);
@@ -321,16 +273,27 @@ impl Book {
     }
 
     /// For when spans are folded without their batches. [`Self::recount`] must follow.
-    pub fn set_folded_totals(&mut self, totals: Vector<u64>) {
-        *self.folded_totals.settle() = totals;
+    pub fn folded_totals_mut(&mut self) -> &mut Vector<u64> {
+        self.folded_totals.settle()
     }
 
-    pub fn folded_doubts(&self) -> &Vector<u64> {
-        &self.folded_doubts
-    }
-
-    pub fn set_folded_doubts(&mut self, doubts: Vector<u64>) {
-        self.folded_doubts = doubts;
+    /// Folds `marks` on another's word, without their batches. Its `totals` count them, and all that this book has folded.
+    ///
+    /// They and this book's totals at the same marks are both sums of distinct updates, so the greater is too.
+    pub fn merge_folded(
+        &mut self,
+        (marks, totals): (&Marks, &Entries),
+        pending: &PendingLog,
+        cells: &mut Cells,
+        io: &mut Io,
+    ) {
+        // It may have published a body that the other has not counted. A new book's may be a late twin.
+        if self.is_publishing() {
+            *self.folded_totals.settle() = self.totals_at(marks, pending, cells, io);
+        }
+        self.folded_totals.settle().raise(cells.resolve(totals));
+        self.spool_adopted(marks, pending, cells, io);
+        marks.iter().for_each(|(writer, span)| self.add_folded(writer, span));
     }
 
     /// Starts from the folded part of a book that this edge had given up, and still has on disk.
@@ -342,7 +305,7 @@ impl Book {
     pub fn forget(&mut self, closed: &ClosedSlots) {
         closed.clear(self.folded_totals.settle());
         closed.clear(self.applied_totals.settle());
-        closed.clear(&mut self.folded_doubts);
+        closed.clear(&mut self.doubts.recorded);
         closed.clear(&mut self.lost_totals);
         self.third_copy.forget(closed);
         self.recent = RecentSlices::default();
@@ -356,22 +319,6 @@ impl Book {
     /// Mates' answers that are on their way no longer count.
     pub fn void_answers(&mut self) {
         self.generation += 1;
-    }
-
-    pub fn recent_slice(&self, id: BatchId, runs: &Runs) -> Option<Arc<Slice>> {
-        self.recent.get(id, runs)
-    }
-
-    pub fn forget_old_slices(&mut self, now: Millis) {
-        self.recent.forget_old(now);
-    }
-
-    pub fn doubts_by_writer(&self) -> &BTreeMap<WriterId, u64> {
-        &self.doubts_by_writer
-    }
-
-    pub fn doubts_of(&self, writer: WriterId) -> u64 {
-        self.doubts_by_writer.get(&writer).copied().unwrap_or(0)
     }
 
     /// The writer's last run that starts below `place`, of those that nobody need hold any longer.
@@ -536,15 +483,14 @@ impl Book {
         let load = || Slice::load(id, runs, self.seal.as_deref(), cells, io.disk).map(Arc::new);
         let slice = self.recent.take(id, runs).or_else(load)?;
         slice.spans.iter().for_each(|&span| self.add_folded(id.writer, span));
-        self.set_doubts(id.writer, self.doubts_of(id.writer) + u64::from(slice.updates_in_doubt));
-        slice.add_doubts_to(&mut self.folded_doubts);
+        self.doubts.add(id.writer, &slice);
         if slice.is_note() {
             self.plan_comparison();
         }
         self.folded_totals.add(slice.clone());
-        if let Some(partner) = self.sole_witness() {
+        if let Some(mate) = self.left_out() {
             io.note("batches_folded_at_two");
-            self.leave_behind(self.mates.iter().copied().find(|&mate| mate != partner));
+            self.leave_behind([mate]);
         }
         Some(slice)
     }
@@ -556,14 +502,6 @@ impl Book {
         self.unsaved.spans.insert((writer, joined.start.seq));
         self.applied_marks.remove_within(writer, joined.run());
         self.generation += 1;
-    }
-
-    /// Says how many of the writer's folded updates are in doubt. It must have just gained a span.
-    pub fn set_doubts(&mut self, writer: WriterId, doubts: u64) {
-        match doubts {
-            0 => self.doubts_by_writer.remove(&writer),
-            _ => self.doubts_by_writer.insert(writer, doubts),
-        };
     }
 
     /// Some lone batches have been [merged](crate::edge::ledger::replication::merging) into one.
@@ -591,17 +529,16 @@ impl Book {
 
     /// Writes the folded part, and erases the batches that have gone into it.
     pub fn checkpoint(&mut self, cells: &mut Cells, disk: &mut dyn Storage) {
-        let ledger = self.id.0.to_be_bytes();
         let totals = self.folded_totals.settle();
         let mut totals = cells.entries(|slot| totals.get(slot));
         if self.is_sealed() {
-            disk.put(&added_key(self.id), &stored::encode(&totals));
-            totals = cells.entries(|slot| self.folded_doubts.get(slot));
+            disk.put(&book_key(self.id, ADDED), &stored::encode(&totals));
+            totals = cells.entries(|slot| self.doubts.recorded.get(slot));
             let lost_totals = cells.entries(|slot| self.lost_totals.get(slot));
-            disk.put(&lost_totals_key(self.id), &stored::encode(&lost_totals));
+            disk.put(&book_key(self.id, LOST_TOTALS), &stored::encode(&lost_totals));
             match self.is_provisional() {
-                true => disk.put(&provisional_key(self.id), &[]),
-                false => disk.delete(&provisional_key(self.id)),
+                true => disk.put(&book_key(self.id, PROVISIONAL), &[]),
+                false => disk.delete(&book_key(self.id, PROVISIONAL)),
             }
         }
         // A lingering batch is folded in part, and may still be exposed.
@@ -609,20 +546,19 @@ impl Book {
             self.save_durable_totals(&totals, disk);
         }
         let record = StoredBook { state: self.stored_state(), totals };
-        disk.put(&Space::Ledgers.key(&[&ledger]), &stored::encode(&record));
+        disk.put(&book_key(self.id, &[]), &stored::encode(&record));
         let Unsaved { spans, batches, .. } = std::mem::take(&mut self.unsaved);
         for (writer, after) in spans {
             self.folded_marks.save(self.id, writer, after, disk);
             if self.is_sealed() {
-                let key = doubts_key(self.id, &writer.0);
-                match self.doubts_by_writer.get(&writer) {
+                let key = book_key(self.id, &[DOUBTS, &writer.0].concat());
+                match self.doubts.by_writer.get(&writer) {
                     Some(count) => disk.put(&key, &stored::encode(count)),
                     None => disk.delete(&key),
                 }
             }
         }
-        self.update_retained(&batches, disk);
-        self.extend_recovery_log(&batches, disk);
+        self.log_folded(&batches, disk);
         batches.into_iter().for_each(|id| PendingLog::erase(id, disk));
     }
 }
@@ -646,13 +582,13 @@ mod tests {
         }
         crate::migrate(2, &mut disk).unwrap();
         let mut read = |ledger| {
-            let marks: Vec<(_, Mark)> = scan_writers(&mark_key(ledger), &mut disk).unwrap();
-            let doubts = scan_writers(&doubts_key(LedgerId(ledger), &[]), &mut disk);
-            (marks[0].1, doubts.unwrap())
+            let mark: Mark = stored::read(&mark_key(ledger), "mark", &mut disk).unwrap();
+            let key = book_key(LedgerId(ledger), &[DOUBTS, &writer.0].concat());
+            (mark, stored::load::<u64>(&key, "doubts", &mut disk).unwrap())
         };
-        assert_eq!(read(0), (old, Vec::<(_, u64)>::new()));
+        assert_eq!(read(0), (old, None));
         let (mark, doubts) = read(1);
-        assert_eq!((mark.seq, doubts), (9, vec![(writer, 4)]));
+        assert_eq!((mark.seq, doubts), (9, Some(4)));
         assert!(!mark.contradicts(old), "its phone would take itself for a clone");
     }
 }

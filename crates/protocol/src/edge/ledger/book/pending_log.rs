@@ -199,6 +199,11 @@ impl PendingLog {
         self.held.get_mut(&id)
     }
 
+    /// `edge` may no longer have what it has said of a batch.
+    pub fn forget_answer(&mut self, id: BatchId, edge: EdgeId) {
+        self.get_mut(id).into_iter().for_each(|held| held.counted_by.retain(|&it| it != edge));
+    }
+
     pub fn len(&self) -> usize {
         self.held.len()
     }
@@ -213,13 +218,17 @@ impl PendingLog {
     }
 
     pub fn of_ledger(&self, ledger: LedgerId) -> impl Iterator<Item = BatchId> {
-        self.starting_at(BatchId::first_of(ledger)).take_while(move |id| id.ledger == ledger)
+        self.held(ledger).map(|(id, _)| id)
+    }
+
+    pub fn held(&self, ledger: LedgerId) -> impl Iterator<Item = (BatchId, &Held)> {
+        let held = self.held.range(BatchId::first_of(ledger)..).map(|(&id, held)| (id, held));
+        held.take_while(move |(id, _)| id.ledger == ledger)
     }
 
     /// The ledger's batches from which something is counted and not yet folded, and what that is.
     pub fn counted(&self, ledger: LedgerId) -> impl Iterator<Item = (BatchId, &Runs)> {
-        let counted = self.of_ledger(ledger).map(|id| (id, &self.held[&id].counted));
-        counted.filter(|(_, runs)| !runs.is_empty())
+        self.held(ledger).map(|(id, it)| (id, &it.counted)).filter(|(_, runs)| !runs.is_empty())
     }
 
     /// The batches from `first` on, in order of ledger and writer.

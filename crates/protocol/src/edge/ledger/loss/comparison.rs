@@ -88,7 +88,6 @@ impl Book {
         cells: &mut Cells,
         io: &mut Io,
     ) -> bool {
-        let ours = self.totals_at(&answer.marks, pending, cells, io);
-        cells.resolve(&answer.totals).any(|(slot, theirs)| theirs > ours.get(slot))
+        self.totals_at(&answer.marks, pending, cells, io).raise(cells.resolve(&answer.totals))
     }
 }

@@ -18,7 +18,7 @@ use crate::{
     edge::{
         Io,
         ledger::{Book, Ledgers, Slice},
-        tree::{Cells, Slot, Tree},
+        tree::{Cells, Slot, Tree, Vector},
     },
     ranges::Runs,
 };
@@ -46,6 +46,34 @@ pub struct CellInDoubt {
     pub amount: u64,
     /// The most that the cell's total can lack of that.
     pub missing_max: u64,
+}
+
+/// What a sealed book knows of the doubts among some updates.
+#[derive(Clone, Default)]
+pub(in crate::edge::ledger) struct DoubtRecord {
+    /// What was recorded for each cell, and not counted.
+    pub recorded: Vector<u64>,
+    /// How many of each writer's updates are in doubt, unless that is none.
+    pub by_writer: BTreeMap<WriterId, u64>,
+}
+
+impl DoubtRecord {
+    pub fn of(&self, writer: WriterId) -> u64 {
+        self.by_writer.get(&writer).copied().unwrap_or(0)
+    }
+
+    /// A book stores this only for a writer that has just gained a span.
+    pub fn set(&mut self, writer: WriterId, doubts: u64) {
+        match doubts {
+            0 => self.by_writer.remove(&writer),
+            _ => self.by_writer.insert(writer, doubts),
+        };
+    }
+
+    pub fn add(&mut self, writer: WriterId, slice: &Slice) {
+        slice.add_doubts_to(&mut self.recorded);
+        self.set(writer, self.of(writer) + u64::from(slice.updates_in_doubt));
+    }
 }
 
 impl Ledgers {
@@ -94,14 +122,12 @@ impl Ledgers {
         if !book.awaited().is_empty() {
             return Err(Refusal::CatchingUp);
         }
-        let (mut recorded, mut by_writer) =
-            (book.folded_doubts().clone(), book.doubts_by_writer().clone());
+        let mut record = book.doubts.clone();
         for (id, runs) in self.pending.counted(ledger) {
-            if let Some(slice) = Slice::load(id, runs, Some(seal), &mut tree.cells, io.disk) {
-                slice.add_doubts_to(&mut recorded);
-                *by_writer.entry(id.writer).or_default() += u64::from(slice.updates_in_doubt);
-            }
+            let slice = Slice::load(id, runs, Some(seal), &mut tree.cells, io.disk);
+            slice.inspect(|slice| record.add(id.writer, slice));
         }
+        let DoubtRecord { recorded, mut by_writer } = record;
         let counted = book.counted_totals(&tree.cells);
         let slots = (0..tree.cells.len() as Slot).filter(|_| after.is_none());
         let in_doubt =
@@ -133,7 +159,7 @@ impl Book {
     /// Notes for the report that what this book counts at `slot` is hidden, up to `total`.
     pub(super) fn note_lost_total(&mut self, slot: Slot, total: u64, io: &Io) {
         if self.seal.is_some() {
-            *self.lost_totals.entry(slot) = total.max(self.lost_totals.get(slot));
+            self.lost_totals.raise([(slot, total)]);
             self.plan_checkpoint(io.now);
         }
     }
@@ -146,7 +172,7 @@ impl Book {
                 let noted = noted.without(self.summarized(writer).iter());
                 let counted = noted.without(self.lacking(writer, &noted).iter());
                 let count = by_writer.entry(writer).or_default();
-                *count = counted.iter().map(Run::len).sum::<u64>().max(*count);
+                *count = counted.len().max(*count);
             }
         }
     }

@@ -70,11 +70,7 @@ impl Seal {
         let (totals, rest): (Entries, _) = stored::decode_front(encoded).unwrap_or_default();
         // Without a summary, the book starts from nothing, which is as sound.
         let summary = Summary::decode(rest).unwrap_or_default();
-        let [published, base] = [&totals, &summary.totals].map(|entries| {
-            let mut totals = Vector::default();
-            cells.resolve(entries).for_each(|(slot, total)| *totals.entry(slot) = total);
-            totals
-        });
+        let [published, base] = [&totals, &summary.totals].map(|it| cells.vector(it));
         Self { encoded: encoded.clone(), published, summary, base }
     }
 
@@ -190,9 +186,7 @@ impl Ledgers {
                 if book.is_muted() || total > counted.get(slot) { total } else { 0 };
         }
         // The summary's totals go in too, so that they stay if another seal displaces it.
-        for (slot, total) in summary.iter().flat_map(|it| tree.cells.resolve(&it.totals)) {
-            *published.entry(slot) = total.max(published.get(slot));
-        }
+        published.raise(summary.iter().flat_map(|it| tree.cells.resolve(&it.totals)));
         let totals = tree.cells.entries(|slot| published.get(slot));
         summary.iter().for_each(|summary| summary.save(ledger, disk));
         let summary = summary.map(|it| it.for_seal().encode()).unwrap_or_default();
@@ -294,21 +288,12 @@ impl Book {
         let Writers::Listed(spans) = &summary.writers else { return };
         let mut marks = Marks::dense();
         marks.extend(spans.iter().copied());
-        // Both are sums of distinct updates. With what the pending log has of the summary, a live
-        // book's has both.
-        let mut totals = self.totals_at(&marks, pending, &mut tree.cells, io);
-        for (slot, total) in tree.cells.resolve(&summary.totals) {
-            *totals.entry(slot) = total.max(totals.get(slot));
-        }
-        self.set_folded_totals(totals);
-        self.spool_adopted(&marks, pending, &mut tree.cells, io);
         for &(writer, span) in spans {
-            let new = self.folded_marks().lacking(writer, &span.run().into());
-            let known = span.run().len() - new.iter().map(Run::len).sum::<u64>();
-            self.set_doubts(writer, self.doubts_of(writer).saturating_sub(known));
-            self.add_folded(writer, span);
+            let known = span.run().len() - self.unfolded(writer, &span.run().into()).len();
+            self.doubts.set(writer, self.doubts.of(writer).saturating_sub(known));
             self.add_folded(writer.of_summary(), span);
         }
+        self.merge_folded((&marks, &summary.totals), pending, &mut tree.cells, io);
         self.add_folded(WriterId::of_seal(), TAKEN);
         self.await_mates();
         self.checkpoint(&mut tree.cells, io.disk);
@@ -341,19 +326,18 @@ impl Book {
             for (writer, span) in self.folded_marks().iter() {
                 book.add_folded(writer, span);
                 let above = Runs::from(span.run()).without(book.summarized(writer).iter());
-                let above: u64 = above.iter().filter(|_| may_hide).map(Run::len).sum();
-                book.set_doubts(writer, book.doubts_of(writer) + above);
+                book.doubts
+                    .set(writer, book.doubts.of(writer) + if may_hide { above.len() } else { 0 });
             }
-            let mut sums = self.folded_totals();
-            self.add_summarized(&mut sums, &seal, pending, cells, io.disk);
+            let (folded, sums) = (self.folded_totals(), book.folded_totals_mut());
+            sums.clone_from(&folded);
+            self.add_summarized(sums, &seal, pending, cells, io.disk);
             for (slot, base) in seal.beside_book() {
                 *sums.entry(slot) = sums.get(slot).saturating_sub(base);
             }
-            let folded = self.folded_totals();
             for slot in (0..cells.len() as Slot).filter(|&it| cells.combine(it) == Combine::Max) {
                 *sums.entry(slot) = folded.get(slot);
             }
-            book.set_folded_totals(sums);
         }
         book
     }

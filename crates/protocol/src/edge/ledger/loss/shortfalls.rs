@@ -90,9 +90,8 @@ fn key() -> Vec<u8> {
 
 impl Shortfalls {
     pub fn open(tree: &mut Tree, disk: &mut dyn Storage) -> Result<Self, OpenError> {
-        let record = disk.get(&key()).map(|it| stored::decode(&it)).transpose();
         let (wariness, by_node): StoredShortfalls =
-            record.map_err(|_| OpenError::Damaged("lost totals"))?.unwrap_or_default();
+            stored::load(&key(), "lost totals", disk)?.unwrap_or_default();
         let mut lost = BTreeMap::new();
         for (node, totals) in by_node {
             for (slot, total) in tree.cells.resolve(&totals) {

@@ -24,7 +24,7 @@ use crate::{
         message::{Message, Topic},
         tree::{Cells, Entries, Tree},
     },
-    storage::{Space, require},
+    storage::Space,
     stored, wire,
 };
 
@@ -229,8 +229,7 @@ impl HeldCopy {
     }
 
     fn head(self, disk: &mut dyn Storage) -> Head {
-        let Some(record) = disk.get(&self.key(&[])) else { return Head::default() };
-        require(stored::decode(&record).ok(), "summary of a ledger", disk).unwrap_or_default()
+        stored::read(&self.key(&[]), "summary of a ledger", disk).unwrap_or_default()
     }
 
     /// The page's totals do not replace fuller ones, as of a keeper that has since gone back to a backup.
@@ -254,16 +253,12 @@ impl HeldCopy {
         Complete { position, updates, totals }: Complete,
         disk: &mut dyn Storage,
     ) -> Option<Summary> {
-        let (mut marks, last) = (Some(Marks::dense()), self.key(&[position.log, position.number]));
-        disk.scan(&self.key(&[position.log]), &mut |key, page| match (
-            &mut marks,
-            stored::decode::<Vec<(WriterId, Span)>>(page),
-        ) {
-            (Some(marks), Ok(page)) if *key <= *last => marks.extend(page),
-            (_, Ok(_)) => {}
-            (_, Err(_)) => marks = None,
-        });
-        let marks = require(marks, "summary of a ledger", disk)?;
+        let (mut marks, last) = (Marks::dense(), self.key(&[position.log, position.number]));
+        stored::read_each(&self.key(&[position.log]), "summary of a ledger", disk, |key, page| {
+            let page: Vec<(WriterId, Span)> = stored::decode(page).ok()?;
+            marks.extend(page.into_iter().filter(|_| *key <= *last));
+            Some(())
+        })?;
         Some(Summary { updates, totals, writers: Writers::Listed(marks.iter().collect()) })
     }
 }

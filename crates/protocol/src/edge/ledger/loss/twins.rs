@@ -117,7 +117,7 @@ impl Ledgers {
     pub(in crate::edge::ledger) fn offer_to(&self, edge: EdgeId, batch: Batch) -> Offered {
         let held = self.pending.get(batch.id).filter(|_| self.tells_admissions(edge, batch.id));
         match held {
-            Some(held) => Offered::Admitted(batch, held.admitted.clone()),
+            Some(held) => Offered::Admitted((batch, held.admitted.clone())),
             None => Offered::Batch(batch),
         }
     }

@@ -108,19 +108,15 @@ impl Book {
             digests.map(|(at, mine)| ask.digests.get(at) != Some(&mine)).collect();
         let is_sent = |writer| differs[Marks::bucket(writer)];
         let mut marks = Marks::from_iter(self.folded_marks().iter().filter(|it| is_sent(it.0)));
-        let (mut totals, mut doubts) = (self.folded_totals(), self.folded_doubts().clone());
-        let mut doubts_by_writer = self.doubts_by_writer().clone();
-        doubts_by_writer.retain(|&writer, _| is_sent(writer));
+        let (mut totals, mut doubts) = (self.folded_totals(), self.doubts.clone());
+        doubts.by_writer.retain(|&writer, _| is_sent(writer));
         let wanted = Marks::from_iter(ask.at_least.iter().filter(|it| is_sent(it.0)));
         self.each_unfolded(&wanted, pending, cells, io, |writer, slice| {
             slice.add_to(&mut totals);
-            slice.add_doubts_to(&mut doubts);
-            if slice.updates_in_doubt > 0 {
-                *doubts_by_writer.entry(writer).or_default() += u64::from(slice.updates_in_doubt);
-            }
+            doubts.add(writer, &slice);
             marks.extend(slice.spans.iter().map(|&span| (writer, span)));
         });
-        let [totals, doubts] = [totals, doubts].map(|sums| cells.entries(|slot| sums.get(slot)));
+
         FoldedAnswer {
             ledger: self.id,
             generation: ask.generation,
@@ -129,10 +125,10 @@ impl Book {
             behind: self.behind().clone(),
             differs,
             marks,
-            totals,
-            doubts,
+            totals: cells.entries(|slot| totals.get(slot)),
+            doubts: cells.entries(|slot| doubts.recorded.get(slot)),
             lost_totals: cells.entries(|slot| self.lost_totals.get(slot)),
-            doubts_by_writer,
+            doubts_by_writer: doubts.by_writer,
             applied: self.applied_marks().clone(),
             is_in_doubt: self.is_in_doubt(),
             past: self.past(),
@@ -203,11 +199,9 @@ impl Book {
         if self.is_void(answer) || !self.must_cover(mate) {
             return;
         }
-        for (slot, total) in tree.cells.resolve(&answer.lost_totals) {
-            *self.lost_totals.entry(slot) = total.max(self.lost_totals.get(slot));
-        }
+        self.lost_totals.raise(tree.cells.resolve(&answer.lost_totals));
+        let ahead = self.marks_ahead_of(answer);
         if self.lacks_some_of(answer) {
-            let ahead = self.marks_ahead_of(answer);
             let was_provisional = self.is_provisional();
             self.apply(Event::Confirmed);
             if was_provisional && !ahead.is_empty() {
@@ -216,13 +210,11 @@ impl Book {
             }
             if !ahead.is_empty() {
                 io.note("ledgers_ahead_of_mate");
-                self.ahead.extend(ahead);
-                return;
+                return self.ahead.extend(ahead);
             }
             io.note("ledgers_adopted");
             self.replace_folded(answer, pending, tree, io);
         } else if self.has_past() && answer.past == self.past() && !self.is_provisional() {
-            let ahead = self.marks_ahead_of(answer);
             if self.must_ask_further(mate, &ahead) {
                 return;
             }
@@ -270,20 +262,6 @@ impl Book {
         self.is_settled() && (self.past() == Past::Known && is_free || self.is_destroyed())
     }
 
-    /// Takes in the answer of such an edge.
-    pub(super) fn adopt_given_up(
-        &mut self,
-        answer: FoldedAnswer,
-        pending: &mut PendingLog,
-        tree: &mut Tree,
-        io: &mut Io,
-    ) {
-        // The ticket shows that this run has asked, and so that the answer has every mark.
-        if answer.ticket == self.talks.ticket && self.may_adopt_given_up(io) {
-            self.adopt_covering(answer, pending, tree, io);
-        }
-    }
-
     /// Takes an outsider's folded state, if that has more than this keeper, and can be given the rest.
     pub(super) fn adopt_covering(
         &mut self,
@@ -318,29 +296,13 @@ impl Book {
         io: &mut Io,
     ) {
         self.leave_behind(self.mates.clone().into_iter().filter(|it| answer.behind.contains(it)));
-        let mut totals = match self.is_publishing() {
-            // It may have published a body that the mate has not counted.
-            true => self.totals_at(&answer.marks, pending, &mut tree.cells, io),
-            false => self.folded_totals(),
-        };
-        self.spool_adopted(&answer.marks, pending, &mut tree.cells, io);
-        for (writer, span) in answer.marks.iter() {
-            self.add_folded(writer, span);
-            self.set_doubts(writer, answer.doubts_by_writer.get(&writer).copied().unwrap_or(0));
+        self.merge_folded((&answer.marks, &answer.totals), pending, &mut tree.cells, io);
+        self.doubts.recorded.raise(tree.cells.resolve(&answer.doubts));
+        for (writer, _) in answer.marks.iter() {
+            self.doubts.set(writer, answer.doubts_by_writer.get(&writer).copied().unwrap_or(0));
         }
-        let mut doubts = self.folded_doubts().clone();
-        for (ours, theirs) in [(&mut totals, &answer.totals), (&mut doubts, &answer.doubts)] {
-            for (slot, theirs) in tree.cells.resolve(theirs) {
-                *ours.entry(slot) = theirs.max(ours.get(slot));
-            }
-        }
-        self.set_folded_totals(totals);
-        self.set_folded_doubts(doubts);
         self.presume_bare();
-        self.checkpoint(&mut tree.cells, io.disk);
-        // If a writer was cloned, the mate may have counted less than this keeper has shown.
-        tree.save(io.disk);
-        self.recount(pending, tree, io.disk);
+        self.rebuild(pending, tree, io.disk);
     }
 
     /// The folded spans that a mate's answer does not cover.

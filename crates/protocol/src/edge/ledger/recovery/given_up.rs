@@ -11,6 +11,7 @@
 
 use std::collections::BTreeMap;
 
+use super::late_copy::RecoveryLog;
 use crate::{
     EdgeId, Layout, LedgerId, Millis, Run, Span, WriterId,
     edge::{
@@ -20,7 +21,6 @@ use crate::{
         tree::Tree,
         tuning::RETRY_MS,
     },
-    ranges::Runs,
 };
 
 /// A page is then about 80 KB.
@@ -53,14 +53,9 @@ pub(in crate::edge::ledger) struct Check {
 #[derive(Debug)]
 pub(in crate::edge) enum MarksMessage {
     /// "Have you counted each of these runs?"
-    Ask {
-        nonce: u64,
-        marks: Vec<(WriterId, Run)>,
-    },
-    /// "I have."
-    Reached {
-        nonce: u64,
-    },
+    Ask(MarksAsk),
+    /// "I have", to the question with this nonce.
+    Reached(u64),
     /// "I have not. Send your folded state, which I may be able to adopt."
     Want(FoldedAsk),
     /// The answer to that.
@@ -69,6 +64,12 @@ pub(in crate::edge) enum MarksMessage {
     /// holder's book, and the totals that this is known to have are left out.
     Copy(Box<FoldedAnswer>),
     Copied(Copied),
+}
+
+#[derive(Debug)]
+pub(in crate::edge) struct MarksAsk {
+    pub nonce: u64,
+    pub marks: Vec<(WriterId, Run)>,
 }
 
 /// A holder's answer to a copy.
@@ -102,11 +103,7 @@ impl Ledgers {
         io.note("ledgers_given_up");
         let ledger = book.id;
         book.checkpoint(&mut tree.cells, io.disk);
-        for batch in book.take_retained(io.disk) {
-            if !self.holds(batch.id) {
-                self.pending.insert(&batch, Runs::default(), None, io.disk);
-            }
-        }
+        self.pending.take_back_retained(ledger, io.disk);
         self.withhold_former(ledger, tree, io.disk);
         match book.is_sealed() {
             true => book.erase(io.disk),
@@ -130,7 +127,7 @@ impl Ledgers {
                     check.ask_at = io.now + RETRY_MS;
                     let page = marks.iter().skip(check.reached).take(PAGE_MARKS);
                     let marks = page.map(|(writer, span)| (writer, span.run())).collect();
-                    let ask = MarksMessage::Ask { nonce: check.nonce, marks };
+                    let ask = MarksMessage::Ask(MarksAsk { nonce: check.nonce, marks });
                     io.send(keeper, Message::Marks(ledger, ask));
                 }
             }
@@ -171,20 +168,19 @@ impl Ledgers {
         let checked = given_up.and_then(|it| Some((&it.book, it.checks.get_mut(&from)?)));
         match (message, kept, checked) {
             // The former keeper may have the only copy of what this one lacks for the export.
-            (MarksMessage::Ask { .. }, Some(book), _) if book.refill.has_gaps() => {}
-            (MarksMessage::Ask { nonce, marks }, Some(book), _) => {
+            (MarksMessage::Ask(_), Some(book), _) if book.refill.has_gaps() => {}
+            (MarksMessage::Ask(MarksAsk { nonce, marks }), Some(book), _) => {
                 if marks.iter().all(|&(writer, run)| book.has_counted(writer, run)) {
-                    io.send(from, Message::Marks(ledger, MarksMessage::Reached { nonce }));
-                    return;
+                    return io.send(from, Message::Marks(ledger, MarksMessage::Reached(nonce)));
                 }
-                book.recovery_log.iter_mut().for_each(|log| log.note_holder(io.now));
+                book.recovery_log.iter_mut().for_each(|log| *log = RecoveryLog::new(io.now));
                 if book.may_adopt_given_up(io) {
                     // The book may fold on meanwhile, so the answer must not be relative to it.
                     let ask = FoldedAsk::for_all(ledger, book.talks.ticket, Marks::default());
                     io.send(from, Message::Marks(ledger, MarksMessage::Want(ask)));
                 }
             }
-            (MarksMessage::Reached { nonce }, _, Some((_, check))) if check.nonce == nonce => {
+            (MarksMessage::Reached(nonce), _, Some((_, check))) if check.nonce == nonce => {
                 *check = Check::new(check.reached + PAGE_MARKS, io);
             }
             (MarksMessage::Want(ask), _, Some((book, check))) if check.send_at <= io.now => {
@@ -193,7 +189,10 @@ impl Ledgers {
                 io.send(from, Message::Marks(ledger, MarksMessage::Folded(answer.into())));
             }
             (MarksMessage::Folded(answer), Some(book), _) => {
-                book.adopt_given_up(*answer, &mut self.pending, tree, io);
+                // The ticket shows that this run has asked, and so that the answer has every mark.
+                if answer.ticket == book.talks.ticket && book.may_adopt_given_up(io) {
+                    book.adopt_covering(*answer, &mut self.pending, tree, io);
+                }
                 self.fold_all(ledger, tree, io);
             }
             (MarksMessage::Copy(copy), ..) => self.on_copy(from, &copy, tree, io),

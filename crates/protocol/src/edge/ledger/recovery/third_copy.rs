@@ -18,23 +18,25 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use super::given_up::{Copied, GivenUp, MarksMessage};
 use crate::{
-    EdgeId, Layout, LedgerId, Millis, OpenError, Storage,
+    EdgeId, Layout, LedgerId, Millis, Storage,
     batch::BatchId,
     cell::mix,
     edge::{
         Io,
         ledger::{
             Book, CHECKPOINT_MS, Event, FoldedAnswer, FoldedAsk, Ledgers, Marks, Pact, PendingLog,
+            book::book_key,
         },
         links::Session,
         message::{Message, Topic},
-        tree::{Cells, ClosedSlots, Entries, Tree, Vector},
+        tree::{ClosedSlots, Entries, Tree, Vector},
         tuning::{RETRY_MS, ROUND_MS},
     },
-    storage::Space,
     stored,
 };
 
+/// The tag of the record of [`ThirdCopy::durable_totals`].
+pub(in crate::edge::ledger) const DURABLE: &[u8] = b"t";
 const DISKS: usize = Layout::KEEPERS as usize;
 /// The pause after a copy is a millisecond for so many marks, which makes about 250 KB/s.
 const MARKS_PER_MS: usize = 10;
@@ -74,32 +76,15 @@ struct Sent {
     lost_at: Millis,
 }
 
-fn durable_totals_key(ledger: LedgerId) -> Vec<u8> {
-    Space::Ledgers.key(&[&ledger.0.to_be_bytes(), b"t"])
-}
-
 impl ThirdCopy {
-    pub fn open(
-        ledger: LedgerId,
-        cells: &mut Cells,
-        disk: &mut dyn Storage,
-    ) -> Result<Self, OpenError> {
-        let mut copy = Self::default();
-        if let Some(record) = disk.get(&durable_totals_key(ledger)) {
-            let totals = stored::decode(&record).map_err(|_| OpenError::Damaged("ledger"))?;
-            cells.resolve(&totals).for_each(|(slot, it)| *copy.durable_totals.entry(slot) = it);
-        }
-        Ok(copy)
-    }
-
     pub fn forget(&mut self, closed: &ClosedSlots) {
         closed.clear(&mut self.durable_totals);
         self.kept.iter_mut().chain(&mut self.sent).for_each(|it| closed.clear(&mut it.totals));
     }
 
     /// Totals behind `barrier`, or any later one, may count a folded update that has no third disk.
-    pub fn note_bare(&mut self, barrier: u64) {
-        self.bare_from = Some(self.bare_from.map_or(barrier, |it| it.min(barrier)));
+    pub fn note_bare(&mut self, barrier: Option<u64>) {
+        self.bare_from = self.bare_from.into_iter().chain(barrier).min();
     }
 
     /// A peer has started again, perhaps without its disk.
@@ -110,7 +95,7 @@ impl ThirdCopy {
 
     fn note_failure(&mut self, sent: &Sent) {
         *self.failures.entry(sent.holder.0).or_default() += 1;
-        sent.bare_from.into_iter().for_each(|it| self.note_bare(it));
+        self.note_bare(sent.bare_from);
     }
 }
 
@@ -137,18 +122,18 @@ impl Book {
         let may_be_short = self.is_short() || self.pact() != Pact::None && !self.is_sealed();
         if may_be_short && self.bare_from().is_none() {
             self.third_copy.durable_totals = self.folded_totals();
-            disk.put(&durable_totals_key(self.id), &stored::encode(totals));
+            disk.put(&book_key(self.id, DURABLE), &stored::encode(totals));
         } else if !may_be_short
             && std::mem::take(&mut self.third_copy.durable_totals).iter().next().is_some()
         {
-            disk.delete(&durable_totals_key(self.id));
+            disk.delete(&book_key(self.id, DURABLE));
         }
     }
 
     /// For when nothing is known of other copies of the folded part.
     pub fn presume_bare(&mut self) {
         if self.is_short() && !self.folded_marks().is_empty() {
-            self.third_copy.note_bare(0);
+            self.third_copy.note_bare(Some(0));
         }
     }
 
@@ -199,16 +184,14 @@ impl Ledgers {
 
     /// Sends the copies that are due.
     pub(in crate::edge::ledger) fn send_copies(&mut self, tree: &mut Tree, io: &mut Io) {
-        let mut short = Vec::new();
-        for book in self.books.values_mut() {
-            if book.is_short() {
-                short.push(book.id);
-            } else {
-                let copy = &mut book.third_copy;
-                (copy.kept, copy.sent, copy.bare_from) = (None, None, None);
-            }
+        for copy in self.books.values_mut().filter(|it| !it.is_short()).map(|it| &mut it.third_copy)
+        {
+            (copy.kept, copy.sent, copy.bare_from) = (None, None, None);
         }
-        short.into_iter().for_each(|ledger| self.send_copy(ledger, tree, io));
+        for ledger in Vec::from_iter(self.books.values().filter(|it| it.is_short()).map(|it| it.id))
+        {
+            self.send_copy(ledger, tree, io);
+        }
     }
 
     fn send_copy(&mut self, ledger: LedgerId, tree: &mut Tree, io: &mut Io) {
@@ -258,8 +241,7 @@ impl Ledgers {
         let lost_at = io.now + RETRY_MS + io.links.patience_ms();
         let copy = &mut book.third_copy;
         copy.send_at += CHECKPOINT_MS.min((answer.totals.capacity() / TOTALS_PER_MS) as Millis);
-        let mut totals = Vector::default();
-        tree.cells.resolve(&answer.totals).for_each(|(slot, total)| *totals.entry(slot) = total);
+        let totals = tree.cells.vector(&answer.totals);
         let base = copy.kept.as_ref().filter(|it| it.holder == holder && it.held_as.is_some());
         if let Some(base) = base {
             let risen = totals.iter().filter(|&(slot, total)| total > base.totals.get(slot));
@@ -300,22 +282,14 @@ impl Ledgers {
             let answer = Copied { nonce: copy.ticket, ..Copied::default() };
             return io.send(from, Message::Marks(ledger, MarksMessage::Copied(answer)));
         }
-        let has_news = copy.marks.iter().any(|(it, span)| !book.has_folded(it, span.run()));
-        let ahead = if has_news { book.marks_ahead_of(copy) } else { Vec::new() };
+        let news = Marks::from_iter(
+            copy.marks.iter().filter(|&(it, span)| !book.has_folded(it, span.run())),
+        );
+        let ahead = if news.is_empty() { Vec::new() } else { book.marks_ahead_of(copy) };
         // At equal marks a clone may have made a total greater, and that will not be sent again.
-        let (mut totals, mut has_risen) = (book.folded_totals(), false);
-        for (slot, total) in tree.cells.resolve(&copy.totals) {
-            has_risen |= total > totals.get(slot);
-            *totals.entry(slot) = total.max(totals.get(slot));
-        }
-        if (has_news || has_risen) && ahead.is_empty() {
-            book.spool_adopted(&copy.marks, &PendingLog::default(), &mut tree.cells, io);
-            for (writer, span) in copy.marks.iter() {
-                if !book.has_folded(writer, span.run()) {
-                    book.add_folded(writer, span);
-                }
-            }
-            book.set_folded_totals(totals);
+        let has_risen = book.folded_totals().raise(tree.cells.resolve(&copy.totals));
+        if (!news.is_empty() || has_risen) && ahead.is_empty() {
+            book.merge_folded((&news, &copy.totals), &PendingLog::default(), &mut tree.cells, io);
             book.checkpoint(&mut tree.cells, io.disk);
             held.checks.clear();
         }
@@ -349,7 +323,7 @@ impl Ledgers {
             let lost_at = io.now + 2 * RETRY_MS + io.links.patience_ms();
             copy.sent = Some(Sent { lost_at, ..sent });
         } else if sent.held_as.is_some() && sent.held_as != held_as {
-            sent.bare_from.into_iter().for_each(|it| copy.note_bare(it));
+            copy.note_bare(sent.bare_from);
             (copy.kept, copy.send_at) = (None, io.now);
         } else if lacked.is_empty() {
             copy.failures.remove(&from);
@@ -357,7 +331,7 @@ impl Ledgers {
                 book.plan_checkpoint(io.now);
             }
         } else if can_cover {
-            sent.bare_from.into_iter().for_each(|it| copy.note_bare(it));
+            copy.note_bare(sent.bare_from);
             (copy.at_least, copy.send_at) = (lacked, io.now);
         } else {
             copy.diverged.extend(is_settled.then_some(from));

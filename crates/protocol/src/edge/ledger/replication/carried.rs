@@ -13,7 +13,7 @@ use crate::{
         Io,
         ledger::{Book, Ledgers, Past, PendingLog},
     },
-    storage::{Space, require},
+    storage::Space,
     stored,
 };
 
@@ -33,17 +33,13 @@ impl Ledgers {
     pub(in crate::edge::ledger) fn load_overlaid(
         disk: &mut dyn Storage,
     ) -> Result<BTreeMap<(LedgerId, WriterId), u64>, OpenError> {
-        let mut ends = Some(BTreeMap::new());
-        disk.scan(&Space::Overlaid.key(&[]), &mut |_, record| match (
-            &mut ends,
-            stored::decode::<Overlaid>(record),
-        ) {
-            (Some(ends), Ok((writer, last))) => {
-                ends.entry(writer).and_modify(|it| *it = last.max(*it)).or_insert(last);
-            }
-            _ => ends = None,
-        });
-        ends.ok_or(OpenError::Damaged("overlay"))
+        let mut ends = BTreeMap::new();
+        stored::load_each(&Space::Overlaid.key(&[]), "overlay", disk, |_, record| {
+            let (writer, last) = stored::decode::<Overlaid>(record).ok()?;
+            ends.insert(writer, last.max(ends.get(&writer).copied().unwrap_or(0)));
+            Some(())
+        })?;
+        Ok(ends)
     }
 
     /// Notes that the overlay has a batch. No total leaves before that batch may.
@@ -61,8 +57,7 @@ impl Ledgers {
 
     /// Whether the overlay has a prepared stamp, folded or not.
     pub fn was_overlaid(id: BatchId, disk: &mut dyn Storage) -> bool {
-        let Some(record) = disk.get(&overlaid_key(id, true)) else { return false };
-        require(stored::decode::<Overlaid>(&record).ok(), "overlay", disk).is_some()
+        stored::read::<Overlaid>(&overlaid_key(id, true), "overlay", disk).is_some()
     }
 
     /// Whether this edge still holds an overlaid batch, or the layout lacks the ledger of one.

@@ -45,7 +45,7 @@ impl Ledgers {
         counts: impl Fn(EdgeId) -> bool,
         io: &mut Io,
     ) {
-        let mates = self.books.get(&id.ledger).map(|book| book.mates.clone()).unwrap_or_default();
+        let mates = self.mates_for(id).to_vec();
         for &mate in &mates {
             self.offers.entry(mate).or_default().push(Offered::Id(id));
         }

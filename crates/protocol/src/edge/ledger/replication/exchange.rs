@@ -31,7 +31,7 @@ pub(in crate::edge) enum Offered {
     Id(BatchId),
     Batch(Batch),
     /// From a mate, with the updates that it has [admitted](crate::edge::ledger::loss::twins).
-    Admitted(Batch, Runs),
+    Admitted((Batch, Runs)),
     /// From a carrier whose client waits for totals that reflect the batch.
     Inquiry(Batch),
     /// From a mate that has just been sent the batch by another. It has no answer.
@@ -77,7 +77,7 @@ impl Offered {
     fn bytes(&self) -> usize {
         match self {
             Self::Id(_) | Self::Held(_) | Self::Durable(_) => size_of::<BatchId>(),
-            Self::Batch(batch) | Self::Admitted(batch, _) | Self::Inquiry(batch) => {
+            Self::Batch(batch) | Self::Admitted((batch, _)) | Self::Inquiry(batch) => {
                 size_of::<Batch>() + batch.bytes()
             }
         }
@@ -139,10 +139,10 @@ impl Ledgers {
                 self.note_durable(id);
                 return None;
             }
-            Offered::Batch(batch) | Offered::Admitted(batch, _) | Offered::Inquiry(batch) => {
+            Offered::Batch(batch) | Offered::Admitted((batch, _)) | Offered::Inquiry(batch) => {
                 let updates = batch.updates().ok()?;
                 let forked = self.take(batch, &updates, Some(from), tree, io);
-                if let Offered::Admitted(_, runs) = offer {
+                if let Offered::Admitted((_, runs)) = offer {
                     self.admit(from, batch.id, runs, tree, io);
                 }
                 let shows_it = |book: &Book| {
@@ -163,8 +163,7 @@ impl Ledgers {
         let standing = self.standing(id, forked);
         let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
         // A clone may have sent another body under the stamps of a device's batch.
-        let is_folded =
-            self.books.get(&id.ledger).is_some_and(|it| it.has_folded(id.writer, id.run()));
+        let is_folded = self.has_folded(id);
         let on_disk = self.holds(id) || if id.digest.is_some() { is_folded } else { is_counted };
         // The export needs the body, so whoever has only named the batch must send it before letting go.
         let is_unspooled = (self.books.get(&id.ledger))
@@ -379,7 +378,7 @@ impl Ledgers {
             }
         }
         for book in self.books.values_mut() {
-            book.forget_old_slices(io.now);
+            book.recent.forget_old(io.now);
             book.refill.poll(&book.mates, io);
             if book.is_checkpoint_due(io.now) {
                 book.checkpoint(&mut tree.cells, io.disk);

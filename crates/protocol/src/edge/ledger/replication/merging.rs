@@ -216,9 +216,7 @@ impl Ledgers {
             return;
         };
         let id = batch.id;
-        let is_folded =
-            self.books.get(&id.ledger).is_some_and(|it| it.has_folded(id.writer, id.run()));
-        if is_folded || self.holds(id) && !parts.contains(&id) {
+        if self.has_folded(id) || self.holds(id) && !parts.contains(&id) {
             return;
         }
         io.note("batches_merged");

@@ -315,7 +315,7 @@ impl Ledgers {
         let short = self.books.get_mut(&id.ledger).filter(|it| it.is_short());
         match (short, self.barrier.places.get(&id)) {
             (Some(book), Some(place)) => {
-                book.third_copy.note_bare(place + 1);
+                book.third_copy.note_bare(Some(place + 1));
                 self.note_durable(id);
             }
             _ => self.announce_durable(id, io),
@@ -334,7 +334,7 @@ impl Ledgers {
     }
 
     /// The other keepers of a batch's ledger, if this edge is one.
-    fn mates_for(&self, id: BatchId) -> &[EdgeId] {
+    pub(in crate::edge::ledger) fn mates_for(&self, id: BatchId) -> &[EdgeId] {
         self.books.get(&id.ledger).map_or(&[], |book| &book.mates)
     }
 

@@ -146,9 +146,7 @@ impl Withheld {
 
     /// Adds all that it holds to `totals`.
     pub fn add_to(&self, totals: &mut Vector<u64>, cells: &Cells) {
-        for (slot, shown) in self.shown_totals.iter().filter(|&(_, shown)| shown > 0) {
-            *totals.entry(slot) = cells.combine(slot).apply(totals.get(slot), shown);
-        }
+        cells.add(totals, self.shown_totals.iter());
         self.unshown.values().for_each(|it| it.slice.add_to(totals));
     }
 
@@ -245,7 +243,7 @@ impl Ledgers {
             self.has_released = true;
         }
         let Some(book) = self.books.get_mut(&id.ledger) else { return };
-        let recent = book.withheld.shown.get(&id).and_then(|runs| book.recent_slice(id, runs));
+        let recent = book.withheld.shown.get(&id).and_then(|runs| book.recent.get(id, runs));
         let slice = |runs: &Runs| recent.or_else(|| load(runs, book.seal.as_deref(), disk));
         if let Some(slice) = book.withheld.release_shown(id, slice) {
             // The tree has it already, so the totals that later batches build on must have it too.
