@@ -110,7 +110,7 @@ impl Keeper {
         !(self.is_in_doubt() || is_third && ledger.has(Rule::NoEvidenceForThird))
     }
 
-    /// `Book::set_pact`.
+    /// `Book::apply`, for an event that changes the pact.
     pub fn set_pact(&mut self, pact: Option<(usize, Stage)>) {
         self.pact = pact;
         self.void_pledges();
@@ -125,7 +125,7 @@ impl Keeper {
         }
     }
 
-    /// `Book::on_covered`.
+    /// `State::after`, for `Event::Covered`.
     fn on_covered(&mut self, mate: usize, ledger: &Ledger) {
         self.mates[mate].cover = Cover::Covered;
         let is_pledged = self.pact == Some((mate, Stage::Pledged));

@@ -138,7 +138,7 @@ impl Ledger {
         }
     }
 
-    /// `Book::set_pact`. The new ticket also voids a pledge that is on its way.
+    /// `Book::restart_talks`. The new ticket also voids a pledge that is on its way.
     fn set_pact(&self, state: &mut State, keeper: usize, pact: Option<(usize, Stage)>) {
         state.keepers[keeper].set_pact(pact);
         if self.has(Rule::VoidPledges) {
