@@ -431,3 +431,38 @@ fn known_issue_a_twin_at_a_keeper_that_a_pact_has_left_out_counts_in_part() {
     };
     assert_eq!(play().unwrap(), 1 + 3 + 5, "a twin counts in part");
 }
+
+/// The pair folds one of the left-out keeper's two writes and a twin of the other, and has the same
+/// totals either way. Whole writes would add 10, 1, 2, 1 in one history, and 10, 2, 1, 1 in the other.
+#[test]
+fn twins_across_a_pact_show_the_greater_total_of_each_key() -> Result<()> {
+    let left_out = [[(0, 5), (1, 1)], [(0, 5), (2, 1)]];
+    for folded in [[left_out[0], [(2, 1), (3, 1)]], [[(1, 1), (3, 1)], left_out[1]]] {
+        let mut world = settled_with(6, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+        world.add_impressions(0, 1)?;
+        world.sync_often(0, A)?;
+        let clone = world.fork_phone()?;
+        let routes = world.cut_off(&[A, B]);
+        world.run_for(5000)?;
+        let tally = relation("impressions");
+        let totals = |world: &World, edge| -> Result<_> {
+            let levels = world.read_edge(edge)?.levels;
+            Ok([0, 1, 2, 3].map(|key| levels.get(&(tally, key)).map_or(0, |it| it.up)))
+        };
+        for (phone, writes, edge) in [(0, folded, A), (clone, left_out, C)] {
+            for write in writes {
+                let ops = write.map(|(key, amount)| (tally, key, TallyOp::Add(amount)));
+                world.write_together_on_phone(phone, &ops)?;
+            }
+            world.sync(phone, edge)?;
+            world.run_for(5000)?;
+        }
+        assert_eq!([totals(&world, A)?, totals(&world, C)?], [[1 + 5, 1, 1, 1], [1 + 10, 1, 1, 0]]);
+        world.network.mend(&routes);
+        world.run_for(30_000)?;
+        for edge in [A, B, C, D] {
+            assert_eq!(totals(&world, edge)?, [1 + 10, 1, 1, 1]);
+        }
+    }
+    Ok(())
+}
