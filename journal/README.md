@@ -22,6 +22,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [a proposal for exact counts](counting-proposal/proposal.md), [the objections to it](counting-proposal/objections.md), and their model
 - [whole-writes](whole-writes.md): marks as ranges, where writes end, and clones' twins
 - [fewer-promises-about-counts](fewer-promises-about-counts.md): why shares, margins, contests and held-back updates were deleted, and the one check that is left
+- [a-keepers-state](a-keepers-state.md): one enum in place of eight fields, and why the ledger did not get much shorter
 - [three-disks](three-disks.md): when a total may leave an edge
 - [ledgers](ledgers.md), [gossip](gossip.md): between edges
 - [large-tables](large-tables.md): the start, the import and Python's rows, at a million rows

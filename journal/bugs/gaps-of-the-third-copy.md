@@ -42,3 +42,26 @@ Two bugs of clones stay, each now with a test that is expected to fail. Both nee
 | Raise the book to the total | If the total is from three lost disks, its writers' resends would double |
 
 These were argued, and not built. What would do is a digest of each folded write.
+
+## Two histories that no keeper can tell apart
+
+A second attempt looked for a cure that costs an ordinary return nothing, and found that a pact forbids one. The keeper that is left out is handed X1 and X2, and shows their sum.
+
+| Write | Stamp | Adds |
+|---|---|---|
+| X1 | 1 | k+5, a+1 |
+| X2 | 2 | k+5, b+1 |
+| Y1 | 1 | a+1, c+1 |
+| Y2 | 2 | b+1, c+1 |
+
+In one history the pair folds X1 and Y2, and in the other Y1 and X2. Its totals are the same, and a hostile phone can make the mark's hash the same. No read may go back, so every distinct write must count.
+That gives a=1, b=2 in the first and a=2, b=1 in the second, and either exceeds what was written in the other. `twins_across_a_pact_show_the_greater_total_of_each_key` plays both.
+If the left-out keeper also loses its disk, its stand-ins are in its place. The books can then reach k=10 only by counting a write in part, and until they do, later adds are hidden.
+
+| Cure | Why not |
+|---|---|
+| A digest of each write that is folded while a mate is behind or wiped | It works, and grows for as long as a keeper is dead. A pact exists to prevent that. |
+| Compare with the retained log, and count a proven twin under a derived writer | It covers the first 16 MB of a pact. That narrows the window, and leaves the kind. |
+| A strong hash in the mark | It also covers the writer's later writes, whose bodies are gone, so no body can be checked against it. |
+
+A wrong guess: the first pair tried had one twin, which the pair had either folded or not. That forces nothing, since to drop the twin is right in both. It takes a total that proves some twin, and does not say which.
