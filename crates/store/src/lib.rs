@@ -10,6 +10,7 @@ mod error;
 mod folder;
 mod held;
 mod in_place;
+mod last_commit;
 mod lock;
 mod log;
 mod manifest;

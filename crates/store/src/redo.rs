@@ -159,6 +159,11 @@ impl RedoLog {
         file.sync_data()
     }
 
+    /// Where its last record ends.
+    pub(crate) fn used_bytes(&self) -> usize {
+        self.end
+    }
+
     /// Takes no record until it is restarted, since the database may have a commit that it does not know.
     pub(crate) fn suspend(&mut self) {
         self.base = None;

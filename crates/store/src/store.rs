@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use driftwood_protocol::{OpenError, STORAGE_VERSION, Start, Storage, device::Uptime, migrate};
 
 use crate::database::{Database, FILE_NAME, Visit};
+use crate::last_commit::{LastCommit, Position};
 use crate::lock::{self, LockedFile, SqliteGuard};
 use crate::manifest::{Manifest, is_reserved};
 use crate::redo::RedoLog;
@@ -57,6 +58,10 @@ pub struct Store {
     birthmark: u64,
     /// The id of the database's last commit.
     database_head: Option<u128>,
+    /// That commit's number.
+    database_number: u64,
+    /// Only an edge has one. A device has its [spare](crate::SpareFile).
+    last_commit: Option<LastCommit>,
     redo: RedoLog,
     /// The manifest is known to say that the folder has a redo log. Until then that takes no record.
     is_redo_declared: bool,
@@ -162,6 +167,8 @@ impl Store {
             length_at_open,
             birthmark: witness.birthmark(),
             database_head,
+            database_number: manifest.number,
+            last_commit: seat.map(|_| LastCommit::new(&folder)),
             redo,
             is_redo_declared: false,
             logged,
@@ -182,7 +189,9 @@ impl Store {
                 store.database.keep_log()?;
                 return Err(StoreError::DamagedLog);
             }
-            if manifest.has_redo_log && replay.is_cut {
+            let lacks_commits =
+                store.last_commit.as_ref().is_some_and(|it| it.is_beyond(store.position()));
+            if lacks_commits || manifest.has_redo_log && replay.is_cut {
                 store.witness.disown();
                 store.redo.suspend();
             }
@@ -229,6 +238,12 @@ impl Store {
     pub fn set_busy(&mut self, is_busy: bool) {
         self.is_busy = is_busy && !self.has_size_limit;
         self.transaction.wrote |= !is_busy && !self.logged.is_empty();
+    }
+
+    /// Says whether this edge has no other to catch up from. Each commit then takes a further fsync, so that
+    /// its loss is noticed even after a power cut that takes the witness too.
+    pub fn set_alone(&mut self, is_alone: bool) {
+        self.last_commit.iter_mut().for_each(|it| it.is_synced = is_alone);
     }
 
     /// Whether some commits are only in the redo log, so that a [snapshot](crate::snapshot) would lack them.
@@ -360,9 +375,10 @@ impl Store {
         if std::mem::replace(&mut self.version, STORAGE_VERSION) != STORAGE_VERSION {
             self.database.allow_spilling(true)?;
         }
-        self.record(head, term);
         (self.logged, self.database_head) = (Held::default(), Some(head.id));
+        self.database_number = number;
         self.redo.restart(head.id);
+        self.record(head, term);
         if !self.is_busy {
             self.redo.remove_if_empty();
         }
@@ -389,6 +405,12 @@ impl Store {
     fn record(&mut self, head: Head, term: Term) {
         _ = self.witness.record(head.id, term);
         self.vouched = true;
+        let position = self.position();
+        self.last_commit.iter_mut().for_each(|it| it.note(position));
+    }
+
+    fn position(&self) -> Position {
+        Position { number: self.database_number, redo_bytes: self.redo.used_bytes() as u64 }
     }
 
     fn examine(&mut self) -> Result<(), StoreError> {

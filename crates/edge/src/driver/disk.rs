@@ -70,6 +70,10 @@ impl Disk {
         }
     }
 
+    pub fn set_alone(&mut self, is_alone: bool) {
+        self.store.set_alone(is_alone);
+    }
+
     pub fn has_written(&self) -> bool {
         self.store.has_written()
     }

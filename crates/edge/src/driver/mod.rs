@@ -164,6 +164,8 @@ impl Driver {
                 && !self.edge.is_unfounded()
                 && self.shell.founding.honoured.is_none();
             let term = if is_in_doubt { Term::Provisional } else { Term::Lasting };
+            let is_alone = self.edge.charter().layout.is_alone(self.shell.identity.seat);
+            self.shell.disk.set_alone(is_alone);
             let commit_began = Instant::now();
             self.shell.note_delays(&sync_arrivals, began..commit_began);
             match self.shell.disk.commit(term) {

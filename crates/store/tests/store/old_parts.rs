@@ -63,6 +63,55 @@ fn a_redo_log_that_has_lost_its_end_is_an_old_disk_though_the_witness_is_gone() 
     }
 }
 
+fn open_edge(machine: &Machine, name: &str) -> Store {
+    let seat = driftwood_store::Seat { cluster: 1, edge: 0, tenure: 0 };
+    let options = Options { witness_folder: machine.path(&format!("witness of {name}")) };
+    Store::open_for(Some(seat), &machine.path(name), options).unwrap()
+}
+
+#[test]
+fn an_edge_without_its_witness_knows_that_a_log_has_lost_its_last_commits() {
+    for (is_busy, log) in [(false, "driftwood.db-wal"), (true, "driftwood.redo")] {
+        let machine = Machine::new();
+        let mut store = open_edge(&machine, "edge");
+        save(&mut store, b"base", b"0");
+        store.set_busy(is_busy);
+        let mut after = |n| {
+            save(&mut store, &[n], b"value");
+            fs::read(machine.path("edge").join(log)).unwrap()
+        };
+        let logs = [1, 2, 3].map(&mut after);
+        for (n, left) in [&[][..]].into_iter().chain(logs.iter().map(|it| &it[..])).enumerate() {
+            let name = format!("rebooted-{n}");
+            machine.copy("edge", &name);
+            fs::write(machine.path(&name).join(log), left).unwrap();
+            for _start in 0..2 {
+                assert_eq!(open_edge(&machine, &name).is_disowned(), n < 3, "{log} has {n}");
+                fs::remove_dir_all(machine.path(&format!("witness of {name}"))).unwrap();
+            }
+            // The edge has now stored that it must catch up.
+            save(&mut open_edge(&machine, &name), b"doubt", b"noted");
+            fs::remove_dir_all(machine.path(&format!("witness of {name}"))).unwrap();
+            assert!(!open_edge(&machine, &name).is_disowned());
+        }
+    }
+}
+
+#[test]
+fn a_note_of_the_last_commit_that_is_old_or_torn_says_nothing() {
+    let machine = Machine::new();
+    let mut store = open_edge(&machine, "edge");
+    save(&mut store, b"a", b"1");
+    let old = fs::read(machine.path("edge/driftwood.last")).unwrap();
+    save(&mut store, b"b", b"2");
+    for (n, left) in [&old[..], &old[..9], &[0xff; 24], &[]].into_iter().enumerate() {
+        let name = format!("rebooted-{n}");
+        machine.copy("edge", &name);
+        fs::write(machine.path(&name).join("driftwood.last"), left).unwrap();
+        assert!(!open_edge(&machine, &name).is_disowned());
+    }
+}
+
 #[test]
 fn a_snapshot_of_a_busy_store_needs_no_redo_log() {
     let machine = Machine::new();
