@@ -34,6 +34,9 @@ pub(crate) const WRITE_BYTES: usize = 32 << 10;
 /// handshake fails beyond 64 KiB.
 pub(crate) const INTRODUCTIONS_BYTES_MAX: usize = 48 << 10;
 
+/// How many distant introductions a handshake has beside those.
+const DISTANT_SHOWN_MAX: usize = 32;
+
 /// One edge's three uses of its certificate.
 #[derive(Clone)]
 pub(crate) struct Tls {
@@ -41,6 +44,7 @@ pub(crate) struct Tls {
     pub clients: TlsAcceptor,
     accept_links: ServerConfig,
     certified: CertifiedKey,
+    distant_introductions: Arc<[CertificateDer<'static>]>,
     pub dial_links: TlsConnector,
     /// Shows no certificate, and so gets only the other edge's greeting, and its word if this one is out.
     pub dial_unnamed: TlsConnector,
@@ -110,20 +114,27 @@ impl Tls {
             clients,
             accept_links,
             certified,
+            distant_introductions: chain_in(&cluster::distant_introductions_in(&credentials.key))
+                .into(),
             dial_links: Arc::new(dial_links).into(),
             dial_unnamed: Arc::new(dial_unnamed).into(),
         })
     }
 
     /// Also shows the introductions in the `proofs` of endorsements, which outlast a rotation. So a
-    /// machine that trusts a former CA can still be told that it is out.
+    /// machine that trusts a former CA can still be told that it is out. Of the more distant ones each
+    /// handshake has another run, and such a machine dials until it meets its own.
     pub fn link_acceptor<'a>(&self, proofs: impl Iterator<Item = &'a str>) -> TlsAcceptor {
         let (mut certified, mut bytes) = (self.certified.clone(), 0);
         let proofs = proofs.take_while(|proof| {
             bytes += proof.len();
             bytes <= INTRODUCTIONS_BYTES_MAX
         });
-        for introduction in proofs.flat_map(|proof| chain_in(proof).into_iter().skip(1)) {
+        let all = &self.distant_introductions;
+        let first = rand::random_range(0..all.len().max(1));
+        let distant = all[first..].iter().chain(&all[..first]).take(DISTANT_SHOWN_MAX).cloned();
+        let near = proofs.flat_map(|proof| chain_in(proof).into_iter().skip(1));
+        for introduction in near.chain(distant) {
             if !certified.cert.contains(&introduction) {
                 certified.cert.push(introduction);
             }

@@ -18,8 +18,11 @@ const CERTIFICATE_START: &str = "-----BEGIN CERTIFICATE-----";
 const KEY_END: &str = "-----END PRIVATE KEY-----\n";
 /// The most introductions that clients' verifiers follow.
 const INTRODUCTIONS_MAX: usize = 6;
-/// How many authorities before those introduce the present one directly. More would not fit in a handshake.
+/// How many authorities before those introduce the present one in each endorsement. More would not fit in a handshake.
 const SHORTCUTS_MAX: usize = 54;
+/// In an edge's `key.pem`, the label of the introductions that endorsements lack. Other programs pass over those.
+const DISTANT_LABEL: &str = " DISTANT INTRODUCTION-----";
+const CERTIFICATE_LABEL: &str = " CERTIFICATE-----";
 
 /// Stands for a key or a request, and gives away neither. It fits in a label of a DNS name.
 pub(crate) fn fingerprint(bytes: &[u8]) -> String {
@@ -53,6 +56,11 @@ fn generate_key() -> Result<KeyPair, rcgen::Error> {
 /// Parts PEM into the key in front, and the certificates after it.
 pub(super) fn split_key(pem: &str) -> (&str, &str) {
     pem.split_at(pem.find(CERTIFICATE_START).unwrap_or(pem.len()))
+}
+
+/// The [distant introductions](Authority::distant_introductions) in an edge's `key.pem`, as certificates.
+pub(crate) fn distant_introductions_in(pem: &str) -> String {
+    split_key(pem).0.replace(DISTANT_LABEL, CERTIFICATE_LABEL)
 }
 
 /// Signs edges' certificates.
@@ -100,10 +108,32 @@ impl Authority {
     /// private key in PEM for each, the oldest first.
     pub fn shortcuts(&self, former_keys: &str) -> Result<String, rcgen::Error> {
         let keys = Vec::from_iter(former_keys.split_inclusive(KEY_END));
-        let distant = keys.into_iter().rev().skip(INTRODUCTIONS_MAX).take(SHORTCUTS_MAX);
-        distant
-            .map(|key| Self::from_pem(self.cluster_id, key)?.introduce(self.issuer.key()))
-            .collect()
+        self.introductions_by(keys.into_iter().rev().skip(INTRODUCTIONS_MAX).take(SHORTCUTS_MAX))
+    }
+
+    /// What leads to it from the authorities that no endorsement convinces, the latest first. Those whose
+    /// keys an earlier release has not kept come last, each with its introduction of the next.
+    pub fn distant_introductions(
+        &self,
+        former_keys: &str,
+        former: &str,
+    ) -> Result<String, rcgen::Error> {
+        let keys = Vec::from_iter(former_keys.split_inclusive(KEY_END));
+        let keyless = self.introductions_with(former).skip(keys.len()).collect::<String>();
+        // The chain from those goes on from the oldest key, however recent that is.
+        let covered = match keyless.is_empty() {
+            true => INTRODUCTIONS_MAX + SHORTCUTS_MAX,
+            false => (INTRODUCTIONS_MAX + SHORTCUTS_MAX).min(keys.len().saturating_sub(1)),
+        };
+        let direct = self.introductions_by(keys.into_iter().rev().skip(covered))?;
+        Ok((direct + &keyless).replace(CERTIFICATE_LABEL, DISTANT_LABEL))
+    }
+
+    fn introductions_by<'a>(
+        &self,
+        keys: impl Iterator<Item = &'a str>,
+    ) -> Result<String, rcgen::Error> {
+        keys.map(|key| Self::from_pem(self.cluster_id, key)?.introduce(self.issuer.key())).collect()
     }
 
     fn introduce(&self, key: &KeyPair) -> Result<String, rcgen::Error> {
@@ -132,15 +162,16 @@ impl Authority {
     /// `former` introductions reach.
     pub fn endorse(&self, subject: &[u8], former: &str) -> Result<String, rcgen::Error> {
         let pem = self.sign([endorsement_name(subject)].into(), "endorsement".into())?;
-        Ok(split_key(&pem).1.to_owned() + &self.introductions_with(former))
+        let chain = self.introductions_with(former).take(INTRODUCTIONS_MAX);
+        Ok(split_key(&pem).1.to_owned() + &chain.collect::<String>())
     }
 
-    /// Its introductions, and then as many `former` ones as a verifier would follow.
-    pub fn introductions_with(&self, former: &str) -> String {
+    /// Its introductions, and then the `former` ones.
+    pub fn introductions_with<'a>(&'a self, former: &'a str) -> impl Iterator<Item = String> {
         let own = self.introductions.split(CERTIFICATE_START).skip(1);
         let former = former.split(CERTIFICATE_START).skip(1);
         let all = own.chain(former.filter(|it| !self.introductions.contains(it)));
-        all.take(INTRODUCTIONS_MAX).flat_map(|it| [CERTIFICATE_START, it]).collect()
+        all.map(|it| [CERTIFICATE_START, it].concat())
     }
 
     fn sign(&self, names: BTreeSet<String>, common_name: String) -> Result<String, rcgen::Error> {
@@ -194,7 +225,7 @@ mod tests {
             roots.push(present.root());
             keys += split_key(&present.to_pem()).0;
             present = present.successor().unwrap();
-            former = present.introductions_with(&former);
+            former = present.introductions_with(&former).collect();
             present.introductions.clear();
         }
         let proof = present.endorse(b"it", &former).unwrap() + &present.shortcuts(&keys).unwrap();

@@ -169,7 +169,11 @@ impl ClusterFolder {
         let mut hosts = addresses.ok_or_else(|| self.invalid("it lacks the seat"))?.hosts();
         hosts.extend(names.iter().map(String::as_str));
         let tenure = file.tenure(EdgeId(seat));
-        self.write_key(seat, &authority.issue((seat, tenure), file.keys.generation, hosts)?)
+        let pem = authority.issue((seat, tenure), file.keys.generation, hosts)?;
+        let (key, chain) = split_key(&pem);
+        let distant = authority
+            .distant_introductions(&self.former_ca_keys()?, &self.former_introductions()?)?;
+        self.write_key(seat, &[key, &distant, chain].concat())
     }
 
     fn write_key(&self, seat: u16, pem: &str) -> Result<(), ClusterError> {

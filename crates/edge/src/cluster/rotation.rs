@@ -184,7 +184,7 @@ impl ClusterFolder {
     /// back an earlier CA, and its edges must still believe what this one has dropped.
     pub fn drop_introductions(&self) -> Result<(), ClusterError> {
         let mut authority = self.authority()?;
-        let former = authority.introductions_with(&self.former_introductions()?);
+        let former = String::from_iter(authority.introductions_with(&self.former_introductions()?));
         write_public(&self.path().join(FORMER_INTRODUCTIONS), &former)?;
         authority.introductions.clear();
         Ok(write_secret(&self.path().join(CA_KEY), &authority.to_pem())?)
@@ -209,5 +209,63 @@ impl ClusterFolder {
             Rotation::SealKey => "authority/next-seal.key",
             Rotation::Authority => "authority/next-ca.key",
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftwood_protocol::EdgeId;
+
+    use super::*;
+    use crate::{
+        cluster::Addresses,
+        tls::{Tls, server_name},
+    };
+
+    /// Whether a machine with the keys `old` believes `present` within so many dials that it all but must.
+    async fn believes(old: &Tls, present: &Tls, proof: &str) -> bool {
+        for _ in 0..100 {
+            let (near, far) = tokio::io::duplex(1 << 17);
+            let accept = present.link_acceptor([proof].into_iter()).accept(far);
+            let dial = old.dial_unnamed.connect(server_name(EdgeId(0), 0), near);
+            if tokio::join!(dial, accept).0.is_ok() {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Of the machines that have missed each rotation, those that believe no edge. An earlier release
+    /// makes the first `keyless` rotations.
+    async fn untold(keyless: usize, rotations: usize) -> Vec<usize> {
+        let root = tempfile::tempdir().unwrap();
+        let folder = ClusterFolder::create(root.path(), Addresses::loopback(1).unwrap()).unwrap();
+        let tls = || Tls::new(&folder.credentials(0).unwrap(), EdgeId(0), 0).unwrap();
+        let mut machines = Vec::new();
+        for number in 0..rotations {
+            machines.push(tls());
+            folder.switch_authority(&folder.begin_rotation(Rotation::Authority).unwrap()).unwrap();
+            if number < keyless {
+                fs::remove_file(root.path().join(FORMER_CA_KEYS)).unwrap();
+            }
+            folder.end_rotation(Rotation::Authority).unwrap();
+            folder.drop_introductions().unwrap();
+            folder.renew(0).unwrap();
+            write_public(&folder.ca_path(), &folder.authority().unwrap().root()).unwrap();
+        }
+        let (present, proof, mut untold) = (tls(), folder.endorse(b"it").unwrap(), Vec::new());
+        for (number, old) in machines.iter().enumerate() {
+            if !believes(old, &present, &proof).await {
+                untold.push(number);
+            }
+        }
+        untold
+    }
+
+    #[tokio::test]
+    async fn a_machine_believes_an_edge_however_many_authorities_it_has_missed() {
+        for (keyless, rotations) in [(0, 110), (5, 7), (5, 20), (5, 110)] {
+            assert_eq!(untold(keyless, rotations).await, [0; 0], "{keyless} of {rotations}");
+        }
     }
 }

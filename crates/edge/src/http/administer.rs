@@ -113,7 +113,9 @@ pub(super) async fn credentials(
     body: Body,
 ) -> Result<Json<Health>, Failure> {
     require_administrator(&caller)?;
-    let (credentials, _charge) = service.receive_json::<Credentials>(body, SMALL_BYTES).await?;
+    // A key grows with the number of former CAs.
+    let (credentials, _charge) =
+        service.receive_json::<Credentials>(body, CHARTER_BYTES_MAX).await?;
     // An edge may need a new certificate in order to catch up.
     if credentials.key.is_empty() {
         service.check_keys_are_current().await?;
