@@ -324,14 +324,11 @@ impl World {
                 folder.wrote.insert(claim);
                 folder.unreflected.push((self.now, claim));
             }
-            let told = ops
-                .iter()
-                .map(|&(tally, key, op)| format!("{op:?} to {}[{key}]", WIDEST[tally].name));
-            self.tell_story(format!(
-                "phone {number} writes {}",
-                Vec::from_iter(told).join(" and ")
-            ));
         }
+        // Also a remove that changes nothing, since that follows from what the phone was shown.
+        let told =
+            ops.iter().map(|&(tally, key, op)| format!("{op:?} to {}[{key}]", WIDEST[tally].name));
+        self.tell_story(format!("phone {number} writes {}", Vec::from_iter(told).join(" and ")));
         self.check_phone(number)
     }
 

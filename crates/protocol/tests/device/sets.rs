@@ -4,7 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use driftwood_flow::{App, Claims, RelationId, TallyOp};
 use driftwood_protocol::{
-    Caller, Durability, Request, STORAGE_VERSION, Start, Tuning, Write, device::Device,
+    Caller, Durability, EdgeId, LedgerId, Request, STORAGE_VERSION, Start, Tuning, Write,
+    device::Device,
 };
 
 use crate::{cluster::Cluster, phone::Phone};
@@ -198,4 +199,28 @@ fn an_edge_writes_on_from_a_phones_write_that_it_has_not_shown_yet() {
         write_at(&mut cluster, seat, key, opposite);
     }
     assert_eq!(muted(&mut cluster), Vec::from_iter(6..12));
+}
+
+#[test]
+fn an_edge_that_reaches_no_keeper_writes_on_from_a_phones_write_that_it_only_carries() {
+    for is_alone in [true, false] {
+        let (mut cluster, mut phone) = start(6);
+        let keepers = cluster.edge(0).charter().layout.keepers(LedgerId(0)).to_vec();
+        let others = Vec::from_iter((0..6).filter(|&seat| !keepers.contains(&EdgeId(seat))));
+        cluster.apart.extend(&others[..if is_alone { 1 } else { 3 }]);
+        for (key, op) in [(1, TallyOp::Insert), (2, TallyOp::Insert), (2, TallyOp::Remove)] {
+            write(&mut phone, key, op);
+        }
+        cluster.run(10_000);
+        assert_eq!(phone.sync(&mut cluster, others[0]).safe, !is_alone);
+        cluster.restart(others[0]);
+        write_at(&mut cluster, others[0], 1, TallyOp::Remove);
+        write_at(&mut cluster, others[0], 2, TallyOp::Insert);
+        cluster.run(5_000);
+        let sent = cluster.edge(others[0]).replica_for_devices().level(id("muted"), &1.into());
+        assert_eq!(sent.up == 0, is_alone, "devices are sent only what is safe");
+        cluster.apart.clear();
+        cluster.run(20_000);
+        assert_eq!(muted(&mut cluster), [2]);
+    }
 }

@@ -183,13 +183,14 @@ impl Delivery {
         !ledgers.speaks_for(self.id.ledger) && self.answer.is_none()
     }
 
-    /// If the batch is safe and no keeper has answered, has this side show its writes to sets, flags,
-    /// maxima and minima, as it does a stamp's.
+    /// If no keeper has answered, has this edge show its writes to sets, flags, maxima and minima, as it does a
+    /// stamp's. So a later write here counts on from them. Devices and other edges get them once they are safe.
     pub fn show_levels(&self, state: &mut State, io: &mut Io) {
         let State { ledgers, tree, own_adds, .. } = state;
         if let Some(updates) = &self.with_levels
             && self.is_unanswered(ledgers)
-            && self.receipt(ledgers).safe
+            && ledgers.can_count(self.id.ledger)
+            && !ledgers.is_sealed(self.id.ledger)
         {
             own_adds.show_levels(self.id, updates, ledgers, tree, io);
         }
