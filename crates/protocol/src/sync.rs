@@ -132,6 +132,7 @@ pub struct SyncReply {
 }
 
 /// What became of an [`Upload`]. Unless some were [`Declined`], the updates are on this edge's disk.
+/// An edge that lacks the cluster's rules may yet drop them, and tells nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Receipt {
     /// These updates are on two edges' disks. That says nothing of the writer's earlier ones.

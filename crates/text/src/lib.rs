@@ -48,7 +48,8 @@ pub fn counted(count: impl TryInto<u64>, noun: &str) -> String {
     for place in (1..digits.len()).rev().skip(2).step_by(3) {
         digits.insert(place, ',');
     }
-    format!("{digits} {noun}{}", if count == 1 { "" } else { "s" })
+    let plural = if noun.ends_with("ch") { "es" } else { "s" };
+    format!("{digits} {noun}{}", if count == 1 { "" } else { plural })
 }
 
 /// A mistake in a TOML file. It does not quote the line, which may hold a token.

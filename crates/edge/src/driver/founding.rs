@@ -35,6 +35,11 @@ impl Founding {
         Self { provenance, used_path, honoured: None, has_warned: false, last_reading: None }
     }
 
+    /// Whether it started on a disk with data, without a witness that should have been there.
+    pub fn has_lost_witness(&self) -> bool {
+        self.provenance == Provenance::Unwitnessed
+    }
+
     fn allows(&self, standing: Standing, edge: &Edge) -> bool {
         use Provenance::{Blank, Disowned, Rebooted};
         match standing {

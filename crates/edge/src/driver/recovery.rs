@@ -116,6 +116,9 @@ impl Shell {
         if let Some(rules) = &self.rules_file.rules {
             edge.recall_rules(rules, now, &mut self.disk);
         }
+        if self.founding.has_lost_witness() {
+            edge.doubt_rules(&mut self.disk);
+        }
         super::tell_date(&mut edge);
         self.founding.honoured = None;
         self.found_if_allowed(&mut edge);

@@ -68,6 +68,11 @@ impl Issuers {
         Some(&entry.issuer)
     }
 
+    /// The trusted issuer whose tokens name `subject`, if it is an outside one's.
+    pub(crate) fn of_subject(&self, subject: &str) -> Option<&Issuer> {
+        self.get(subject.split_once(SEPARATOR)?.0)
+    }
+
     /// Those that are trusted.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &Issuer)> {
         self.0.keys().filter_map(|iss| Some((iss.as_str(), self.get(iss)?)))

@@ -1,7 +1,7 @@
 //! The SQL file with which an edge starts on an empty disk.
 //!
 //! That file may be a wrong one, so it is only *assumed* until the cluster bears it out. Until then
-//! each start may put another in its place. The edge takes adds and batches all the same.
+//! each start may put another in its place. The edge takes adds all the same, and holds devices' uploads.
 //!
 //! Invariant: a file gives way only to one of the same application that declares all that the disk has data of.
 
@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use driftwood_flow::{App, RelationId};
 
-use super::{Edge, edits::are_stored_edits_of, ledger::stored_batches};
+use super::{Edge, State, edits::are_stored_edits_of, ledger::stored_batches};
 use crate::{Charter, Stage, Storage, Versions, storage::Space};
 
 /// It has a record while the disk's file is only assumed.
@@ -50,10 +50,26 @@ impl Edge {
         self.state.amendments.is_file_assumed && self.may_lack_rules()
     }
 
+    /// Whether devices' uploads must wait to be judged. One that has heard of its retirement has the
+    /// cluster's charter, and will catch up no further.
+    pub(super) fn holds_uploads(&self) -> bool {
+        let State { amendments, unjudged, .. } = &self.state;
+        (amendments.is_file_assumed || unjudged.may_have_old_rules)
+            && self.may_lack_rules()
+            && !self.is_retired()
+    }
+
+    /// Notes that the witness has been lost, and with it the only rules that are sure to be the latest that
+    /// this seat has had. The disk may be from a snapshot. A commit must follow.
+    pub fn doubt_rules(&mut self, disk: &mut dyn Storage) {
+        self.state.unjudged.set_old_rules(true, disk);
+    }
+
     /// Stops assuming the file once it has the rules of an edge that has caught up, or is such an edge.
     pub(super) fn confirm_file_if_borne_out(&mut self, disk: &mut dyn Storage) {
         if !self.may_lack_rules() {
             self.confirm_file(disk);
+            self.state.unjudged.set_old_rules(false, disk);
         }
     }
 

@@ -86,6 +86,7 @@ impl Edge {
             has_handed_over: self.is_retired()
                 && has_recipients
                 && self.state.edits.deferred.is_empty()
+                && self.state.unjudged.is_empty()
                 && self.state.ledgers.has_handed_over(),
         }
     }

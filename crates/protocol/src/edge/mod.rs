@@ -46,7 +46,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use amendments::Amendments;
 use catch_up::CatchUp;
-use clients::Clients;
+use clients::{Clients, Unjudged};
 use currency::Currency;
 use driftwood_flow::{
     App, Changes, Claims, Definition, Key, LargeJoin, RelationId, Replica, SliceWatch,
@@ -200,6 +200,7 @@ impl Edge {
         let (own_adds, mut views) = (OwnAdds::default(), Views::new(tuning, now));
         views.step(&mut edits, &mut ledgers, &mut tree, now);
         let mut state = State {
+            unjudged: Unjudged::open(disk),
             ledgers,
             tree,
             own_adds,
@@ -290,6 +291,7 @@ impl Edge {
         {
             self.take_relayed_files(&stamp.origin.files, now, disk);
         }
+        self.state.unjudged.is_holding = self.holds_uploads();
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
         self.clients.accept(id, request, &mut self.identity, &self.catch_up, &mut self.state, io);
     }

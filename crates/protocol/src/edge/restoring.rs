@@ -12,8 +12,9 @@ use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 use driftwood_lattice::Lattice;
 
 use super::{
+    clients::unjudged_batches,
     edits::{MergedTables, batches_of_edits},
-    ledger::{count_stored, store_if_new, stored_batches},
+    ledger::{count_stored, retained_batches, store_if_new, stored_batches},
     spool::await_take_over,
     tree::{Cells, Entries, Node, Shape, Tree},
     tuning::Tuning,
@@ -160,7 +161,7 @@ impl Salvage {
     }
 }
 
-/// The updates on a disk that cannot join its cluster, and that no ledger there has folded.
+/// The updates on a disk that cannot join its cluster, as far as it still has their batches.
 pub struct Stranded {
     /// One for each batch. Each counts once, however often it is committed.
     pub stamps: Vec<Stamp>,
@@ -171,10 +172,16 @@ pub struct Stranded {
 impl Stranded {
     /// Reads them from the `disk` of an edge that is not running.
     pub fn read(disk: &mut dyn Storage) -> Result<Self, OpenError> {
-        let versions = Charter::load(disk)?.ok_or(OpenError::Damaged("charter"))?.versions;
-        let vocabulary = versions.vocabulary();
+        let charter = Charter::load(disk)?.ok_or(OpenError::Damaged("charter"))?;
+        let vocabulary = charter.versions.vocabulary();
+        let mut batches = [stored_batches(disk)?, unjudged_batches(disk)?].concat();
+        for ledger in charter.layout.ledgers() {
+            let folded = retained_batches(ledger, disk);
+            // Only a device's is known to be a whole write, since the log keeps no edits.
+            batches.extend(folded.into_iter().filter(|batch| batch.id.digest.is_some()));
+        }
         let (with_edits, batches): (Vec<_>, _) =
-            stored_batches(disk)?.into_iter().partition(|batch| !batch.edits.is_empty());
+            batches.into_iter().partition(|batch| !batch.edits.is_empty());
         let stamp = |batch: Batch| {
             let updates = batch.updates().ok()?;
             let tallies = updates.cells().groups().iter().map(|it| vocabulary.get(it.tally));

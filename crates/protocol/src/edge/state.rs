@@ -2,6 +2,7 @@
 
 use super::{
     amendments::Amendments,
+    clients::Unjudged,
     edits::Edits,
     incarnation_history::{Extent, IncarnationHistory, Revision},
     ledger::Ledgers,
@@ -15,6 +16,7 @@ use super::{
 /// Each field owns its rules and its records on disk. [`turn`](super::turn) says in what order they run.
 pub(super) struct State {
     // An impression is counted by a ledger, summed by the tree, and shown in the views.
+    pub unjudged: Unjudged,
     pub ledgers: Ledgers,
     pub tree: Tree,
     pub own_adds: OwnAdds,

@@ -160,7 +160,7 @@ impl Edge {
             overdue: self.overdue(now).into_iter().collect(),
             away: layout.edges().filter(|&edge| layout.is_away(edge)).collect(),
             repairs_await: self.repairs_await(),
-            unsafe_batches,
+            unsafe_batches: unsafe_batches + self.state.unjudged.len(),
             unsafe_edits: self.state.edits.lone_count(),
             export: self.spool_waits.status(now),
             batch_bytes_in: self.counts.batch_bytes_in,

@@ -2,7 +2,7 @@
 
 use super::{
     Counts, Edge, Io, Links, Millis, Output, State,
-    clients::Freshness,
+    clients::{Freshness, Unjudged},
     ledger::Standpoint,
     tree::Step,
     tuning::{DOZE_MS, SILENCE_MS},
@@ -36,6 +36,7 @@ impl Edge {
         self.follow_wave(turn);
         self.recover(turn);
         self.confirm_file_if_borne_out(turn.disk);
+        self.judge_held_uploads(turn);
         self.advance_requests(turn);
         self.replicate(turn);
         self.review_shortfalls(turn);
@@ -85,9 +86,11 @@ impl Edge {
             self.links.on_round(delay_ms, now);
             self.currency.on_round(delay_ms, &self.neighbours, now);
             let io = &mut Io { now, disk: *disk, links: &mut self.links, counts: &mut self.counts };
-            let State { edits, amendments, roll_call, ledgers, .. } = &mut self.state;
+            let State { edits, amendments, roll_call, ledgers, unjudged, .. } = &mut self.state;
             // No edge may refuse a write for good while this one may have taken it before a policy came.
-            if !edits.vocabulary.policies().is_empty() && ledgers.holds_batch_from_before_files() {
+            if !edits.vocabulary.policies().is_empty()
+                && (ledgers.holds_batch_from_before_files() || !unjudged.is_empty())
+            {
                 edits.unsettled.disturb();
             }
             edits.on_round(amendments, &self.neighbours, roll_call, io);
@@ -168,6 +171,13 @@ impl Edge {
             let held = (state.edits.seen(), &state.ledgers);
             state.quorum.on_round(neighbours, &self.silences, held, io);
         }
+    }
+
+    /// Takes the uploads that came while it lacked the cluster's rules, as far as those allow them.
+    fn judge_held_uploads(&mut self, turn: &mut Turn) {
+        self.state.unjudged.is_holding = self.holds_uploads();
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        Unjudged::take_due(&mut self.state, io);
     }
 
     /// Starts requests that were held, and tells open ones what peers have confirmed.
@@ -291,6 +301,7 @@ impl Edge {
         let State { ledgers, views, edits, roll_call, .. } = &self.state;
         let must_poll = self.is_behind()
             || self.clients.has_deadlines()
+            || self.state.unjudged.is_due()
             || self.catch_up.has_deadlines()
             || edits.has_deadlines()
             || ledgers.has_deadlines()

@@ -23,5 +23,6 @@ mod sealed;
 mod sets;
 mod slices;
 mod starts;
+mod unjudged;
 mod upgrades;
 mod whole;

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use driftwood_flow::{App, Edit, Row, TallyOp};
-use driftwood_protocol::{Caller, Durability, ReadToken, Request, Response, Stamp, Write};
+use driftwood_protocol::{
+    Caller, Durability, ReadToken, Request, Response, Stamp, Stranded, Tuning, Write,
+};
 
 use crate::{
     cluster::{APP, Cluster, id},
@@ -155,4 +157,25 @@ fn tokens_and_phones_outlast_more_restarts_than_a_token_can_list_authors() {
     }
     assert!(phone.sync(&mut cluster, 2).current);
     assert_eq!((phone.ids("ads"), cluster.contracts(2)), (vec![1, 3], 5));
+}
+
+#[test]
+fn what_two_stranded_keepers_have_folded_of_a_phone_can_be_handed_over_and_counts_once() {
+    let mut old =
+        Cluster::running(APP.clone(), 6, Tuning { unfolded_bytes: 0, ..Tuning::default() });
+    let (mut restored, mut phone) = (Cluster::new(6), Phone::new("a"));
+    old.paused.insert(2);
+    phone.show(1, 3);
+    phone.lose_reply(&mut restored, 0);
+    phone.show(1, 4);
+    old.run(10_000);
+    assert!(phone.sync(&mut old, 0).safe);
+    old.run(60_000);
+    assert_eq!(old.edge(0).status(old.now_ms).ledgers[0].unfolded_batches, 0);
+    for seat in [0, 1] {
+        for stamp in Stranded::read(&mut old.disk(seat).clone()).unwrap().stamps {
+            restored.try_ask(0, Request::Commit(stamp, Durability::Safe)).unwrap();
+        }
+    }
+    assert_eq!(restored.settled_count(1), 7);
 }

@@ -11,7 +11,7 @@ use std::ops::Range;
 use driftwood_flow::{App, Limits, RelationId};
 
 use crate::{
-    Caller, Refusal, Run, SavedUnder, Update, Updates, Upload, VersionId, WriterId,
+    Caller, Mark, Refusal, Run, SavedUnder, Update, Updates, Upload, VersionId, WriterId,
     batch::{Batch, BatchId},
     cell::Group,
     edge::State,
@@ -20,7 +20,7 @@ use crate::{
 
 /// The tokens by which a request's uploads are judged.
 pub(super) struct Rights<'a> {
-    present: &'a Caller,
+    pub present: &'a Caller,
     /// `None` for a game that cannot leave writes out, whose whole request is refused instead.
     saved_under: Option<&'a SavedUnder>,
 }
@@ -36,6 +36,9 @@ pub(super) struct Admitted<'a> {
     pub offered: usize,
     /// Those whose limits set its price: of the token that allows it, or of both.
     pub roles: Vec<&'a str>,
+    /// As the upload had them.
+    pub nonce: u64,
+    pub base: Mark,
 }
 
 impl<'a> Rights<'a> {
@@ -47,7 +50,7 @@ impl<'a> Rights<'a> {
         [self.present].into_iter().chain(self.earlier())
     }
 
-    fn earlier(&self) -> Option<&'a Caller> {
+    pub fn earlier(&self) -> Option<&'a Caller> {
         let earlier = self.saved_under?.caller.as_ref();
         earlier.filter(|earlier| earlier.subject() == self.present.subject())
     }
@@ -86,11 +89,13 @@ impl<'a> Rights<'a> {
         }
         let batch = batch?;
         if declined.is_empty() {
-            return Ok(Admitted { batch: batch.with_digest(), updates, declined, offered, roles });
+            let batch = batch.with_digest();
+            return Ok(Admitted { batch, updates, declined, offered, roles, nonce, base });
         }
         let none = Updates::default();
         let batch = Batch::stamp(ledger, writer, updates.end(base), &none, none.encode())?;
-        Ok(Admitted { batch: batch.with_digest(), updates: none, declined, offered, roles })
+        let batch = batch.with_digest();
+        Ok(Admitted { batch, updates: none, declined, offered, roles, nonce, base })
     }
 
     /// Whether no edge will take the writes that this one has declined of `admitted`.

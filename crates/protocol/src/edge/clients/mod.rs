@@ -13,6 +13,7 @@ mod lookup;
 mod pace;
 pub(super) mod reach;
 mod sync;
+mod unjudged;
 mod wire;
 mod write;
 
@@ -27,6 +28,7 @@ pub(super) use lookup::LookupMessage;
 use pace::Pace;
 use reach::{OpenReach, Reflected};
 use sync::OpenSync;
+pub(super) use unjudged::{Unjudged, unjudged_batches};
 pub(super) use write::lacks_file;
 use write::{Commit, OpenWrite};
 

@@ -17,8 +17,8 @@ use super::{
     pace::{Pace, Price, excess_ms},
 };
 use crate::{
-    Caller, Cell, Coverage, Declined, InDoubt, Millis, Refusal, RelayReply, RelayRequest, Run,
-    SyncReply, SyncRequest, Updates, VersionId, download,
+    Caller, Cell, Coverage, Declined, InDoubt, Millis, Receipt, Refusal, RelayReply, RelayRequest,
+    Run, SyncReply, SyncRequest, Updates, VersionId, download,
     edge::{Io, State, ledger::Ledgers, tuning::DETOUR_MS},
 };
 
@@ -30,6 +30,8 @@ pub(super) struct OpenSync {
     pub deliveries: Vec<Delivery>,
     /// One for each delivery.
     prices: Vec<Price>,
+    /// How many uploads are [held](super::unjudged) in place of those.
+    held: usize,
     declined: Vec<Declined>,
     pub lookups: Vec<Lookup>,
     account: AccountId,
@@ -102,6 +104,10 @@ impl OpenSync {
             }));
             io.note("uploads_declined");
         }
+        let held = if state.unjudged.is_holding { admitted.len() } else { 0 };
+        for it in admitted.drain(..held) {
+            state.unjudged.hold(&it, &rights, &state.amendments.charter, io);
+        }
         let batches = Vec::from_iter(admitted.into_iter().map(|it| (it.batch, it.updates)));
         let check = request.check.zip(claimed).map(|(check, claimed)| {
             OpenCheck::start(*check, &claimed, caller, pace.debts, state, io)
@@ -134,6 +140,7 @@ impl OpenSync {
         let sync = Self {
             deliveries,
             prices,
+            held,
             declined,
             lookups,
             account: AccountId::of(caller, Account::Writes),
@@ -277,7 +284,9 @@ impl OpenSync {
         let version = &state.amendments.safe_version;
         let is_news = self.version != version.id();
         let mut reply = SyncReply {
-            receipts: self.deliveries.iter().map(|d| d.device_receipt(&state.ledgers)).collect(),
+            receipts: (self.deliveries.iter().map(|it| it.device_receipt(&state.ledgers)))
+                .chain(std::iter::repeat_n(Receipt::default(), self.held))
+                .collect(),
             in_doubt: (0..)
                 .zip(&self.deliveries)
                 .flat_map(|(upload, delivery)| {
@@ -300,7 +309,7 @@ impl OpenSync {
             may_be_stale,
             may_lack_files: !state.edits.unsettled.reaches_every_edge,
             suspended: None,
-            lacks_own_updates: self.lookups.iter().any(|lookup| !lookup.is_shown),
+            lacks_own_updates: self.held > 0 || self.lookups.iter().any(|lookup| !lookup.is_shown),
             agreed_date: state.amendments.charter.date,
             is_date_confirmed: state.is_date_confirmed,
             unix_s: state.amendments.charter.date.and(state.unix_s),

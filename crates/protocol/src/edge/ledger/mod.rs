@@ -42,7 +42,7 @@ use recovery::given_up::GivenUp;
 pub(super) use recovery::given_up::MarksMessage;
 
 pub(super) use recovery::pact::PactMessage;
-pub(super) use recovery::restored::count_stored;
+pub(super) use recovery::{restored::count_stored, retained_log::retained_batches};
 use replication::backlog_age::ArrivalsByRound;
 use replication::copying::Recopy;
 pub(super) use replication::exchange::{Holding, Offered};

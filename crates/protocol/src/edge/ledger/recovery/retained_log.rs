@@ -82,6 +82,13 @@ fn decode(record: &[u8]) -> Option<(Batch, Updates)> {
     Some((batch, updates))
 }
 
+/// The batches in the retained log of `ledger`.
+pub(in crate::edge) fn retained_batches(ledger: LedgerId, disk: &mut dyn Storage) -> Vec<Batch> {
+    let mut batches = Vec::new();
+    FoldedLog::Retained(ledger).each(disk, |batch, _| batches.push(batch));
+    batches
+}
+
 impl Book {
     /// Logs batches that a checkpoint is about to erase. The retained log is emptied if no mate is behind.
     pub fn log_folded(&self, folded: &[BatchId], disk: &mut dyn Storage) {
@@ -98,8 +105,7 @@ impl Book {
 impl PendingLog {
     /// Empties a ledger's retained log into this one. Returns the batches that are new here.
     pub fn take_back_retained(&mut self, ledger: LedgerId, disk: &mut dyn Storage) -> Vec<BatchId> {
-        let (mut batches, mut new) = (Vec::new(), Vec::new());
-        FoldedLog::Retained(ledger).each(disk, |batch, _| batches.push(batch));
+        let (batches, mut new) = (retained_batches(ledger, disk), Vec::new());
         FoldedLog::Retained(ledger).erase(disk);
         for batch in batches {
             if self.get(batch.id).is_none() {

@@ -1,0 +1,89 @@
+//! An edge that has lost the cluster's rules holds devices' uploads until it can judge them.
+
+use std::sync::Arc;
+
+use driftwood_flow::{App, Claims};
+use driftwood_protocol::{Charter, Request, Stranded};
+
+use crate::{
+    cluster::{APP, Cluster},
+    phone::Phone,
+};
+
+fn amend(cluster: &mut Cluster, seat: u16, change: impl Fn(&mut Charter)) {
+    let mut charter = Charter::clone(cluster.edge(seat).charter());
+    change(&mut charter);
+    cluster.try_ask(seat, Request::Amend(charter.into())).unwrap();
+    cluster.run(3_000);
+}
+
+fn wipe_and_cut_off(cluster: &mut Cluster) {
+    cluster.cut_off.insert(2);
+    cluster.wipe(2);
+}
+
+/// Each phone adds a power of ten at the wiped edge, and is never seen again. Returns what counts.
+fn count_after_visits(cluster: &mut Cluster, phones: impl IntoIterator<Item = Phone>) -> u64 {
+    for (mut phone, power) in phones.into_iter().zip(0..) {
+        phone.show(1, 10_usize.pow(power));
+        assert!(!phone.sync(cluster, 2).safe);
+    }
+    cluster.restart(2);
+    cluster.run(10_000);
+    cluster.settled_count(1)
+}
+
+#[test]
+fn a_wiped_edge_counts_no_upload_of_a_revoked_subject() {
+    let mut cluster = Cluster::new(3);
+    amend(&mut cluster, 0, |it| it.revoked.revoke("thief", 1));
+    wipe_and_cut_off(&mut cluster);
+    assert_eq!(count_after_visits(&mut cluster, ["thief", "ann"].map(Phone::new)), 10);
+}
+
+#[test]
+fn a_wiped_edge_counts_no_upload_that_a_policy_forbids() {
+    let mut cluster = Cluster::new(3);
+    let policy = "CREATE POLICY own ON impressions FOR INSERT TO phone
+        WITH CHECK (campaign = (auth.jwt()->>'own')::BIGINT);";
+    cluster.apply(0, Arc::new(App::from_sql(&[APP.source(), policy].concat()).unwrap()));
+    wipe_and_cut_off(&mut cluster);
+    let phones = [("bob", 2), ("ann", 1)].map(|(subject, own)| {
+        let mut phone = Phone::new(subject);
+        phone.take_token("phone", Claims::new(subject).with("own", own));
+        phone
+    });
+    assert_eq!(count_after_visits(&mut cluster, phones), 10);
+}
+
+#[test]
+fn a_wiped_edge_counts_no_upload_that_a_dropped_key_may_have_signed() {
+    for (is_dropped, count) in [(false, 1), (true, 0)] {
+        let mut cluster = Cluster::new(3);
+        amend(&mut cluster, 0, |it| {
+            ["leaked", "new"].into_iter().for_each(|key| it.add_token_key(key));
+            is_dropped.then(|| it.keys.drop_token_keys_before("new"));
+        });
+        wipe_and_cut_off(&mut cluster);
+        amend(&mut cluster, 2, |it| it.add_token_key("leaked"));
+        assert_eq!(count_after_visits(&mut cluster, [Phone::new("ann")]), count);
+    }
+}
+
+#[test]
+fn held_uploads_count_once_however_many_they_are_and_wherever_else_they_go() {
+    let mut cluster = Cluster::new(3);
+    wipe_and_cut_off(&mut cluster);
+    let mut phones = Vec::from_iter((0..200).map(|number| Phone::new(&format!("p{number}"))));
+    for phone in &mut phones {
+        for _ in 0..2 {
+            phone.show(1, 1);
+            phone.sync(&mut cluster, 2);
+        }
+    }
+    assert_eq!(cluster.edge(2).status(cluster.now_ms).unsafe_batches, 200);
+    assert_eq!(Stranded::read(&mut cluster.disk(2).clone()).unwrap().stamps.len(), 200);
+    assert!(phones[0].sync(&mut cluster, 0).safe);
+    assert_eq!(cluster.settled_count(1), 400);
+    assert!(Stranded::read(&mut cluster.disk(2).clone()).unwrap().stamps.is_empty());
+}
