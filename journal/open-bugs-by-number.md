@@ -6,12 +6,12 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 |---|---|---|---|
 | 1 to 10, 15, 18, 19: "current" | 1, 6 to 10, 18; 5 and 15 in part, by reading | 2, 19 | [current](bugs/current-while-lacking-counts.md) |
 | 3, 4, 11 to 14, 16, 17, 81, 82: sums, and the stall | 11, and 16 at its own load. The restated promises end 3, 4, 13, 14, 81 and 82 | 12; 17 was not tried | [promises](fewer-promises-about-counts.md), [late edges](doing-less-when-late.md) |
-| 20 to 26: a write lacks its past | 20, for new files | 21; 22 to 26 were not begun | [files](bugs/files-and-copies.md) |
-| 27 to 35: SQL files | 27, 28, 30 to 32 | 29, whose cure was taken out; 33 to 35 | the same |
+| 20 to 26: a write lacks its past | 20, for new files; 21 for a batch that the edge has taken | 21 across a partition; 22 to 26 were not begun | [files](bugs/files-and-copies.md) |
+| 27 to 35: SQL files | 27 to 32 | 33 to 35 | the same |
 | 36 to 47: clocks and connectors | 37, 40, 41, 43 to 47; 36 and 42 are reported | 38 | [connectors](connectors-that-guessed.md) |
 | 39, 48 to 56, 66, 67: phones | 48, 50, 52 to 54; 39 within a boot; 66 and 67 for copied files | 49, whose cure was taken out; 51, 55, 56; 66 and 67 for a disk's image | [phones](bugs/what-a-phone-keeps.md) |
 | 57 to 64: order and tokens | | All, not begun | |
-| 65, 68 to 74: copies and old machines | 65, 71, 72; 68 by `rescue`; 69 and 70 up to sixty CAs | 73, 74 | [files](bugs/files-and-copies.md) |
+| 65, 68 to 74: copies and old machines | 65, 71, 72; 68 by `rescue`; 69 and 70, unless `c662031f` made six of the CAs; 74 for edges | 73; 74 for a phone whose power fails too | [files](bugs/files-and-copies.md) |
 | 75 to 80, 83: pacts and seals | 75 to 78, 83 | 79, 80 | [third copy](bugs/gaps-of-the-third-copy.md) |
 | 84 to 94: old programs | 93. The rest end with [the oldest release](oldest-release.md) | | |
 | The 18 cases, and the console's four wrong answers | All | | also [admission](admission-and-large-jobs.md) |

@@ -7,15 +7,18 @@
 | A phone that may only write a set loses its insert | Refused in a new file | `phone-that-may-not-read-a-set-loses-its-insert` |
 | A wrong file on an empty disk strands adds | Fixed | `wrong-file-on-an-empty-disk-strands-saved-adds`, `wrong-file-without-a-witness-strands-saved-adds`, `protocol/tests/device/starts.rs` |
 | A draft replaces the kept policy | Fixed | `lone-edge-takes-a-draft-over-its-kept-policy` |
-| A wiped edge counts forbidden writes | Open for batches. Forced over HTTP, as an independent check agreed | `wiped-edge-counts-a-revoked-phones-adds` |
+| A wiped edge counts forbidden writes | Fixed for batches. Forced over HTTP, as an independent check agreed | `wiped-edge-counts-a-revoked-phones-adds`, `old-disk-counts-a-revoked-phones-adds`, `protocol/tests/device/unjudged.rs` |
 | An undo is lost, or a repetition taken for one | Fixed | `undo-with-a-read-only-profile-is-lost`, `undone-file-returns-with-a-retired-edge`, `repeated-apply-after-a-restore-undoes-a-revocation` |
 | A snapshot with its witness loses safe edits | Fixed | `machine-restored-with-its-witness-loses-a-safe-write`, `starts.rs` |
 | A new disk beside old machines strands adds | An operator can hand them over | `new-disk-beside-old-machines-strands-saved-adds` |
-| Old machines serve on after new CAs | Fixed up to sixty CAs | `old-machines-serve-on-after-a-restore-and-eight-cas` |
+| Old machines serve on after new CAs | Fixed, unless `c662031f` made six of them | `old-machines-serve-on-after-a-restore-and-eight-cas`, `edge/src/cluster/rotation.rs` |
 | An earlier exporter takes new writes | Fixed | `earlier-exporter-takes-the-writes-after-a-restore` |
 | `status` is silent about a retired edge that cannot link | Fixed | `status-is-silent-about-a-retired-edge-that-cannot-link` |
 | A killed restore cannot be run again | Fixed | `killed-restore-cannot-be-run-again` |
 | A repeated `replace` keeps lost keys | Fixed while the wiped edge has its witness | `repeated-replace-keeps-a-lost-machines-keys` |
+| An edge's write to a set misses a batch that it carries | Fixed | `protocol/tests/device/sets.rs` |
+| A log's lost end passes for sound | Fixed for edges. Open for a phone whose power fails too | `lost-end-of-a-log-is-served-as-whole`, `store/tests/store/old_parts.rs` |
+| Two restores are ordered by the clock | Open | `restores-that-share-no-file-are-ordered-by-the-clock` |
 
 ## Blind writes to a set
 
@@ -34,7 +37,15 @@ An empty disk made its starting file the cluster's first version, for good. Now 
 
 The same record says that the edge has never had the cluster's rules. We had such an edge refuse batches, since phones keep their writes, and the case passed. But that breaks the promise that an edge which is catching up takes batches:
 three stories, three tests of devices and some twenty of the simulator failed. A new cluster's first syncs were refused too, and so were those at three wiped keepers that reach no other edge. We took it out.
-What is left to try is to hold such batches and judge them later, which needs each batch's token on disk.
+
+Now it holds them (`clients/unjudged.rs`), and so does an edge whose disk has data and whose witness is lost: that may be a snapshot on a new machine. No existing test changed.
+A held upload is never called safe, so to drop one loses nothing that its phone does not have. That keeps the judging coarse: it drops a whole upload for one forbidden write, and for any dropped key that could have signed it.
+
+| Not chosen | Why |
+|---|---|
+| Store the token, and verify it later | Bearer tokens would lie on disk, and the core would need the shell's verifier, and an outside issuer's keys after a restart. |
+| Put the batch in the pending log, with a flag | Counting, copying, merging and catching up would each have to pass over it. |
+| Hold at any edge that is catching up | With witnesses in memory, a power cut and one dead edge would leave no write safe. Those disks have the latest rules. |
 
 ## Undoing a file
 
@@ -58,11 +69,39 @@ A process that only serves phones costs nothing. One that edits adds a run to th
 - **The export.** No snapshot knows of a later take-over, so each restored disk waits for one. That costs a step after every restore. An exporter could remember that it was once refused, but one that never ran in between would not know. A take-over forgives lost commits, so the exporter looks for those before it asks for one.
 - **Stranded adds.** An edge could erase itself down to its batches when it is given a later restore. But that restore may be one that was thrown away. `rescue` only reads the disk, and commits each batch as a stamp, so the core needed no new path.
 - **Old CAs.** We expected one finished rotation to be enough to hide a restore, as the known issues said. An earlier fix had ended that. What remained was a verifier's limit of six introductions. The folder now keeps former CAs' keys, and each distant one introduces the present CA directly. A thief of the folder has the present key anyway.
+- **Over sixty CAs.** A handshake holds about sixty introductions, and each former CA needs one that it has signed. The others now lie in each edge's `key.pem`, and a handshake shows 32 of them, from a random place. An old machine dials until it meets its own.
+  One lasting key that every CA vouches for would need no list, but its thief could stop any edge for ever. Nor can the edge pick the right one: a dialler of `c662031f` names no CA.
+- **What old machines fold.** A book has totals and marks, and cannot say how much of a total a phone has also delivered to the restored cluster. A pair that folds without its third keeper logs 16 MB of batches anyway, so `rescue` now reads those. The log has no edits, so it takes only devices' batches, which never have any.
 
-## What is left
+## An edge's write to a set
 
-An independent check found these three not to be forced. Each needs a new design, and none was tried.
+An edge showed a carried batch's writes to sets only once that was safe. So at an edge that was cut off alone, a server's remove did nothing to a phone's insert that the same edge had just taken. It now shows them to its own readers at once, as it does a stamp's. Devices and other edges still get only safe levels.
 
-- An edge that reaches no keeper of a set's last writer writes too short a history. Edges' writes to sets would need dots.
-- Two restores that share no file are ordered by the clock. Charters, token keys, phones and exports all compare that number, and would need a partial order.
-- Without a witness, a log's lost end passes for sound. Each commit would need a second synced file.
+What is left is a write across a partition. An independent check proposed dots, so that an insert beats unseen removals. But let one side insert a present key and the other remove it, in either order. No replica can tell the orders apart, so in one of them the last write has no effect. Dots only choose the remove for that.
+Levels taken from the clock would order the two, but an edge with a fast clock would then beat every phone, and each level would take six bytes.
+
+## A log's lost end
+
+Each commit of an edge now writes its place to `driftwood.last`. A folder that is behind that is disowned, as if its witness had said so.
+
+| Option | Cost | Misses |
+|---|---|---|
+| Sync it in each commit | A further fsync on the hot path | Nothing |
+| Never sync it | One write to the page cache | Half a minute before a power cut |
+| Write it into the redo log's first block, for the next commit to sync | A second place on disk in each fsync | The last commit, and SQLite's log |
+| Call a torn last record a loss | Each power cut could need an operator | Records that are gone whole |
+| **Sync it only at an edge that is alone** | That fsync in a cluster of one | That half minute, at an edge that catches up from others anyway |
+
+A phone's spare file is the second option. To sync it would take a write from about 0.4 ms to 2.7, so that half minute stays open.
+
+## Two restores that share no file
+
+An independent check proposed that each restore name those which it supersedes, and that unrelated ones stay unordered. We worked that out, and did not build it. Unrelated restores nearly always have right clocks, and each way of leaving them unordered makes that case worse:
+
+| When two meet | With right clocks | With a wrong one |
+|---|---|---|
+| **The higher number wins** | The old machine stops | The live edges stop, with their disks whole |
+| Both serve | The old machines fold phones' writes, which are lost with them, and answer from old disks | The same |
+| Both stop | Any forgotten machine stops the live edges | Both stop, with their disks whole |
+
+An edge that stops now names this cause too, where it told the operator only to move its data away. The case also plays the cure for phones that have met the higher number.
