@@ -669,10 +669,7 @@ pub(super) fn answer(
     if answer.next_carried.is_none() {
         let State { ledgers, tree, .. } = state;
         ledgers.show_all(tree);
-        answer.totals = match answer.after_counts.is_empty() {
-            true => tree.differences(&ask.totals),
-            false => tree.recent_differences(&ask.totals),
-        };
+        answer.totals = tree.differences(&ask.totals);
         answer.bounds = Bounds::beyond_tree(ledgers, tree);
         answer.ledgers = ledgers.answer(from, &ask.ledgers, tree, io);
         if ask.carried_from.is_some() {

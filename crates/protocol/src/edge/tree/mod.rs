@@ -319,24 +319,8 @@ impl Tree {
 
     /// What an edge that described itself so may lack.
     pub fn differences(&mut self, described: &[(Node, Buckets)]) -> Vec<(Node, Entries)> {
-        self.differences_by(described, Totals::unlike)
-    }
-
-    /// The same, but shorter for an edge that is only a few writes behind.
-    pub fn recent_differences(&mut self, described: &[(Node, Buckets)]) -> Vec<(Node, Entries)> {
-        self.differences_by(described, Totals::risen_above)
-    }
-
-    fn differences_by(
-        &mut self,
-        described: &[(Node, Buckets)],
-        compare: fn(&mut Totals, &Buckets, &mut Cells) -> Entries,
-    ) -> Vec<(Node, Entries)> {
         let differences = described.iter().filter_map(|(node, theirs)| {
-            Some((
-                *node,
-                compare(&mut self.nodes[*self.places.get(node)?], theirs, &mut self.cells),
-            ))
+            Some((*node, self.nodes[*self.places.get(node)?].unlike(theirs, &mut self.cells)))
         });
         differences.filter(|(_, entries)| !entries.is_empty()).collect()
     }

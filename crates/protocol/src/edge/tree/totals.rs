@@ -166,21 +166,9 @@ impl Totals {
         })
     }
 
-    /// The totals in the buckets whose digests differ from `theirs`.
+    /// The totals in the buckets whose digests differ from `theirs`. Where their digest is one that the
+    /// bucket had lately, only those that have risen since.
     pub fn unlike(&mut self, theirs: &Buckets, cells: &mut Cells) -> Entries {
-        let mine = self.digests(cells).0.0.iter().enumerate();
-        let differs: Vec<_> = mine.map(|(at, digest)| theirs.0.get(at) != Some(digest)).collect();
-        if !differs.contains(&true) {
-            return Entries::default();
-        }
-        let slots = 0..cells.len() as Slot;
-        let is_sent =
-            Vec::from_iter(slots.map(|slot| differs[Buckets::of(cells.fingerprint(slot))]));
-        cells.entries(|slot| u64::from(is_sent[slot as usize]) * self.values.get(slot))
-    }
-
-    /// The same. But where their digest is one that this bucket had lately, only what has risen since.
-    pub fn risen_above(&mut self, theirs: &Buckets, cells: &mut Cells) -> Entries {
         let mut past = self.digests(cells).0.clone();
         if past.0 == theirs.0 {
             return Entries::default();
@@ -236,7 +224,7 @@ mod tests {
         let steps = [(0, 0), (3, 3), (300, 300), (200, 300), (4000, 9000), (5000, 9000)];
         for ((count, sent), total) in steps.into_iter().zip(2..) {
             totals.raise((0..count).map(|slot| (slot, total)), 1, |_, _, _| {});
-            let entries = totals.risen_above(&theirs, &mut cells);
+            let entries = totals.unlike(&theirs, &mut cells);
             let slots = Vec::from_iter(cells.resolve(&entries).filter(|it| it.1 > 0));
             assert_eq!(slots.iter().filter(|it| it.0 < count).count(), count as usize);
             assert!(slots.len() <= sent && 2 * slots.len() >= sent, "after {count} rises");
