@@ -25,6 +25,7 @@ A wrong guess: `apply` could plan a checkpoint for the end of the turn, and the 
 
 `driftwood-lab sim --digest` hashes every message and every write to a disk. It was compared before and after, on 24 histories of each of 14 kinds, and found two differences that no test did.
 A start on an untrusted disk moved the pact's ticket on, and a holder listed its gaps in another order. Both were harmless, and both were taken out.
+After the second step the digest of `--days` differed too. The closing of days had changed in between, and the two were not told apart.
 
 ## The lines
 
@@ -32,7 +33,7 @@ A start on an untrusted disk moved the pact's ticket on, and a holder listed its
 |---|---|
 | The enum, its events and its invariants | +212 |
 | One merge of another's folded state, for three. One log of folded batches, for two. One record of doubts, for three. Shared readers of records, and conversions of enums. Defaults in constructors. | -283, and about 100 are added in `stored.rs` and `wire/fields.rs` |
-| One way to find what a peer lacks of a node, for two. This alone changes messages: some are shorter. | -27 |
+| One way to find what a peer lacks of a node, for two. This alone changes messages: some are shorter. | -28 |
 
 So the aim of 12,000 was missed. The guess was that repeated logic came to 600 lines, and it was half of that. What is left is mechanisms, and each is held by a promise:
 

@@ -12,7 +12,7 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 | 39, 48 to 56, 66, 67: phones | 48, 50, 52 to 54; 39 within a boot; 66 and 67 for copied files | 49, whose cure was taken out; 51, 55, 56; 66 and 67 for a disk's image | [phones](bugs/what-a-phone-keeps.md) |
 | 57 to 64: order and tokens | | All, not begun | |
 | 65, 68 to 74: copies and old machines | 65, 71, 72; 68 by `rescue`; 69 and 70, unless `c662031f` made six of the CAs; 74 for edges | 73; 74 for a phone whose power fails too | [files](bugs/files-and-copies.md) |
-| 75 to 80, 83: pacts and seals | 75 to 78, 83 | 79, 80 | [third copy](bugs/gaps-of-the-third-copy.md) |
+| 75 to 80, 83: pacts and seals | 75 to 78, 83 | 79, 80, which are argued to be forced by the pact | [third copy](bugs/gaps-of-the-third-copy.md) |
 | 84 to 94: old programs | 93. The rest end with [the oldest release](oldest-release.md) | | |
 | The 18 cases, and the console's four wrong answers | All | | also [admission](admission-and-large-jobs.md) |
 
