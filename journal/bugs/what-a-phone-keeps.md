@@ -1,5 +1,7 @@
 # What a phone keeps through lost files, copies, damage and roll-backs
 
+**Overturned in part:** [damaged pages, refusals and images](phones-that-go-back.md) have since been mended.
+
 Each of these lost a saved write at `c662031f`, or let part of one count.
 
 ## Files that are taken from under a store

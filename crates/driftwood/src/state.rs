@@ -159,11 +159,19 @@ impl State {
 
     /// Gives back the room that a large download took: the next write may be days away.
     pub(crate) fn trim_disk(&mut self) {
+        self.renew_copies();
         if let Err(error) = self.scrub_disk() {
             tracing::debug!(%error, "cannot scrub the database; the next sync tries again");
         }
         if let Some(Err(error)) = self.store.as_mut().map(|store| store.trim(SPARE_KIB)) {
             tracing::debug!(%error, "cannot trim the database");
+        }
+    }
+
+    /// Damage that this meets is left for the call that needs the page.
+    fn renew_copies(&mut self) {
+        if let Some(Err(error)) = self.store.as_mut().map(Store::renew_copies) {
+            tracing::debug!(%error, "cannot renew the copy of the outbox");
         }
     }
 
@@ -306,10 +314,15 @@ impl State {
             return Err(OpenError::Damaged("record of the device").into());
         }
         let (start, birthmark) = (store.start(), store.birthmark());
+        let may_have_gone_back = store.may_go_back_unnoticed();
         let (app, identity) = (self.app.clone(), self.token.identity.clone());
         let open =
             |disk: &mut dyn Storage| Core::open_folder(app, &identity, start, birthmark, disk);
         let mut core = Box::new(self.commit(Commit::WhenThereIsRoom, open)??);
+        if may_have_gone_back {
+            core.suspect_rollback();
+        }
+        self.renew_copies();
         self.keep_spare(&core);
         self.queues.reset().for_each(|relation| core.watch(relation));
         Ok(core)
@@ -346,6 +359,7 @@ impl Folder {
         store.limit_cache(CACHE_KIB)?;
         store.limit_log(LOG_KIB)?;
         store.limit_size(self.bytes_max)?;
+        store.keep_copies(&self.path, Core::OUTBOX_SPACE);
         Ok(store)
     }
 }

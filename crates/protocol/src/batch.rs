@@ -97,6 +97,11 @@ impl Mark {
         self.then(Self { seq: 1, chain: mix(cell_fingerprint, amount) as u32 })
     }
 
+    /// The same place, if the write that ends here has this `tag`.
+    pub(crate) fn tagged(self, tag: u32) -> Self {
+        Self { chain: self.chain.wrapping_add(tag), ..self }
+    }
+
     /// Whether its hash is unknown: storage version 2 kept none in a sealed ledger. A real hash is 0
     /// as rarely as two collide.
     pub(crate) fn lacks_hash(self) -> bool {
@@ -220,7 +225,7 @@ impl Batch {
     }
 
     /// Whether it only moves a mark. It then holds no updates, and its `chain` is that of its end.
-    /// Before storage version 7, such batches also took a writer past updates that were lost.
+    /// Such batches take a writer past the updates that it has withdrawn, and before storage version 7, past lost ones.
     pub fn is_note(&self) -> bool {
         self.body.is_empty() && self.id.after < self.id.last
     }

@@ -80,6 +80,9 @@ pub struct Upload {
     pub base: Mark,
     /// Encoded [`Updates`](crate::Updates).
     pub updates: Bytes,
+    /// Only without updates: so many before `base` were refused for good. The ledger takes their stamps and
+    /// counts nothing, so that no copy of the device can deliver them.
+    pub withdrawn: u64,
 }
 
 /// An edge's answer to a [`SyncRequest`].

@@ -101,6 +101,13 @@ impl Updates {
         self
     }
 
+    /// Has the hash at their end differ from that of equal updates with another `tag`.
+    #[must_use]
+    pub(crate) fn tagged(mut self, tag: u32) -> Self {
+        self.head.span = self.head.span.tagged(tag);
+        self
+    }
+
     /// Whether the place after the first `count` updates lies between two writes.
     pub(crate) fn is_between_writes(&self, count: usize) -> bool {
         let is_continued =

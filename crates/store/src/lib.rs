@@ -5,6 +5,7 @@
 
 mod birthmark;
 mod boot;
+mod copies;
 mod database;
 mod error;
 mod folder;

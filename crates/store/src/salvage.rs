@@ -12,7 +12,7 @@ use crate::database::{Database, FILE_NAME, entry_at, unless_damaged};
 use crate::lock::{self, LockedFile};
 use crate::manifest::is_reserved;
 use crate::version::{APPLICATION_ID, StoredVersion, USER_VERSION};
-use crate::{StoreError, folder, log, pages, spare};
+use crate::{StoreError, copies, folder, log, pages, spare};
 
 const PAGE_BYTES: usize = pages::PAGE_BYTES as usize;
 
@@ -68,10 +68,11 @@ impl<'a> Wreck<'a> {
         written.map(|()| strays).map_err(StoreError::at(path))
     }
 
-    /// The small entries that the file has, whatever has become of the pages that lead to them.
-    /// They are added to the `others`.
+    /// The small entries that the file has, whatever has become of the pages that lead to them, and
+    /// the [second copies](crate::Store::keep_copies). They are added to the `others`.
     pub fn strays(&self, mut others: Strays) -> Result<Strays, StoreError> {
         add_strays(&read_database(self.folder)?, &mut others);
+        copies::read(self.folder, &mut others);
         Ok(others)
     }
 

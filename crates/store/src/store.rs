@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 
 use driftwood_protocol::{OpenError, STORAGE_VERSION, Start, Storage, device::Uptime, migrate};
 
+use crate::copies::{self, Copies};
 use crate::database::{Database, FILE_NAME, Visit};
 use crate::last_commit::{LastCommit, Position};
 use crate::lock::{self, LockedFile, SqliteGuard};
@@ -53,6 +54,7 @@ pub struct Store {
     files: InPlace,
     _guard: SqliteGuard,
     room: Option<Room>,
+    copies: Option<Copies>,
     /// Of the database's file, before the log was folded in.
     length_at_open: u64,
     birthmark: u64,
@@ -164,6 +166,7 @@ impl Store {
             files,
             _guard,
             room: None,
+            copies: None,
             length_at_open,
             birthmark: witness.birthmark(),
             database_head,
@@ -211,15 +214,20 @@ impl Store {
         Start { vouched: self.vouched, entropy: witness::random() }
     }
 
-    /// The same at each start, and another in any copy of the files. A change of their owner or mode changes it too.
+    /// The same at each start, and another in any copy of the files, and in each boot of the system. A change
+    /// of the files' owner or mode changes it too.
     pub fn birthmark(&self) -> u64 {
         self.birthmark
     }
 
+    /// Whether a snapshot of its volume could be put back, and be vouched for with the same birthmark.
+    pub fn may_go_back_unnoticed(&self) -> bool {
+        self.witness.may_go_back_unnoticed()
+    }
+
     /// How long this system has run, where it tells. A copy of the files has another boot.
     pub fn uptime(&self) -> Option<Uptime> {
-        let boot = self.birthmark ^ self.witness.boot().unwrap_or(0) as u64;
-        Some(Uptime { boot, seconds: boot::uptime_s()? })
+        Some(Uptime { boot: self.birthmark, seconds: boot::uptime_s()? })
     }
 
     /// What a server should warn of, if its witness is not on a second volume.
@@ -290,14 +298,16 @@ impl Store {
         let wrote = self.transaction.wrote;
         let check = |store: &Self| if wrote { store.files.check() } else { Ok(()) };
         let outcome = check(self).and_then(|()| self.try_commit(term)).and_then(|()| check(self));
-        if outcome.is_err() {
-            self.roll_back();
+        match outcome {
+            Ok(()) => self.copies.iter_mut().for_each(Copies::commit),
+            Err(_) => self.roll_back(),
         }
         outcome
     }
 
     /// Forgets the transaction.
     pub fn roll_back(&mut self) {
+        self.copies.iter_mut().for_each(Copies::roll_back);
         let recovered = self.database.roll_back().and_then(|()| {
             let length = self.room.as_ref().map(Room::length).transpose()?;
             self.database.checkpoint();
@@ -331,6 +341,25 @@ impl Store {
     /// Call it between transactions. Failing loses nothing.
     pub fn trim(&mut self, spare_kib: u32) -> Result<(), StoreError> {
         self.database.trim(spare_kib)
+    }
+
+    /// Keeps a second copy of the keys that start with the byte `space`, for a [salvage](crate::Wreck::strays).
+    /// It is whole once [`Self::renew_copies`] has been called.
+    pub fn keep_copies(&mut self, folder: &Path, space: u8) {
+        self.copies = Some(Copies::open(folder, space));
+    }
+
+    /// Adds what that copy lacks, and drops what has been deleted. Call it between transactions.
+    pub fn renew_copies(&mut self) -> Result<(), StoreError> {
+        let outdated = self.copies.as_ref().filter(|it| it.is_outdated());
+        let Some(space) = outdated.map(Copies::space) else { return Ok(()) };
+        let mut records = Vec::new();
+        self.scan(&[space], &mut |key, value| records.extend(copies::record(key, value)));
+        // If the scan has met damage, the old copy is needed.
+        self.save(Term::Lasting)?;
+        self.files.check()?;
+        self.copies.iter_mut().for_each(|it| it.replace(&records));
+        Ok(())
     }
 
     /// Leaves nothing in the folder's files of the entries that have been deleted or replaced.
@@ -525,6 +554,7 @@ impl Storage for Store {
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.copies.iter_mut().for_each(|it| it.note_put(key, value));
         match self.buffers(key.len() + value.len()) {
             true => self.buffer(key, Some(value)),
             false => self.write(|database| database.put(key, value)),
@@ -532,6 +562,7 @@ impl Storage for Store {
     }
 
     fn delete(&mut self, key: &[u8]) {
+        self.copies.iter_mut().for_each(|it| it.note_delete(key));
         if !self.buffers(key.len()) {
             return self.write(|database| database.delete(key));
         }
@@ -542,6 +573,7 @@ impl Storage for Store {
     }
 
     fn delete_prefix(&mut self, prefix: &[u8]) {
+        self.copies.iter_mut().for_each(|it| it.note_delete(prefix));
         let stored = self.buffers(0).then(|| self.attempt(|it| it.keys(prefix, PREFIX_KEYS_MAX)));
         let Some(stored) = stored.flatten().filter(|keys| keys.len() < PREFIX_KEYS_MAX) else {
             return self.write(|database| database.delete_prefix(prefix));

@@ -20,6 +20,7 @@ use std::sync::Once;
 use rand::{TryRng, rngs::SysRng};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::birthmark::Pedigree;
 use crate::lock::{FolderGuard, LockedFile};
 use crate::{Seat, StoreError, birthmark, boot, folder, seat};
 
@@ -30,7 +31,7 @@ const BLANK_BITS: u128 = (1 << 48) - 1;
 pub(crate) const HEAD_KEY: &[u8] = &[];
 pub(crate) const EXTENSION: &str = "witness";
 
-/// One folder's witness. Its file holds the id, then the folder's path.
+/// One folder's witness. Its file holds the id, its [`Pedigree`], and the folder's path.
 pub(crate) struct Witness {
     /// `None` while there is no room to make it. No witness is as good as a lost one.
     file: Option<LockedFile>,
@@ -46,6 +47,7 @@ pub(crate) struct Witness {
     boot: Option<u128>,
     /// The file is provisional, and so is whatever a power cut could leave of it.
     is_provisional: bool,
+    pedigree: Pedigree,
 }
 
 /// Why a witness is not where a server should keep it: on a second volume.
@@ -100,12 +102,25 @@ impl Witness {
         SWEEP.call_once(|| sweep(witnesses, &path));
 
         let file = unless_full(open_file(&path, folder))?;
-        let mut id = [0; ID_BYTES];
-        let read = file.as_deref().and_then(|mut file| file.read_exact(&mut id).ok());
-        let id = read.map(|()| u128::from_le_bytes(id));
+        let mut contents = Vec::new();
+        _ = file.as_deref().map(|mut file| file.read_to_end(&mut contents));
+        let (id, rest) = contents.split_first_chunk().unzip();
+        let id = id.copied().map(u128::from_le_bytes);
+        let stored = Pedigree::split(rest.unwrap_or_default()).0;
+        let pedigree = file.as_deref().map(|file| Pedigree::read(file, stored)).unwrap_or_default();
         let outlives_reboot = !file.as_deref().is_some_and(is_in_memory);
         let (boot, folder, is_behind, is_provisional) = (boot::id(), folder.into(), false, false);
-        Ok(Self { file, path, folder, id, is_behind, outlives_reboot, boot, is_provisional })
+        Ok(Self {
+            file,
+            path,
+            folder,
+            id,
+            is_behind,
+            outlives_reboot,
+            boot,
+            is_provisional,
+            pedigree,
+        })
     }
 
     /// The ids that the file may stand for: it does not say whether it is provisional.
@@ -169,20 +184,29 @@ impl Witness {
     }
 
     fn overwrite(&self, mut file: &fs::File, id: u128) -> io::Result<()> {
-        file.rewind()?;
-        let contents = [&id.to_le_bytes(), self.folder.as_os_str().as_encoded_bytes()].concat();
-        file.write_all(&contents)?;
-        // An edge's last folder may have had a longer path.
-        let length = contents.len() as u64;
-        if file.metadata()?.len() > length { file.set_len(length) } else { Ok(()) }
+        let folder = self.folder.as_os_str().as_encoded_bytes();
+        self.pedigree.write(|pedigree| {
+            let contents = [&id.to_le_bytes(), pedigree, folder].concat();
+            file.rewind()?;
+            file.write_all(&contents)?;
+            let (written, length) = (file.metadata()?, contents.len() as u64);
+            // An edge's last folder may have had a longer path.
+            if written.len() > length {
+                file.set_len(length)?;
+            }
+            Ok(written)
+        })
     }
 
     pub(crate) fn birthmark(&self) -> u64 {
-        birthmark::of(&self.folder, &self.path)
+        birthmark::of(&self.folder, &self.path, self.pedigree, self.boot)
     }
 
-    pub(crate) fn boot(&self) -> Option<u128> {
-        self.boot
+    /// Whether a snapshot may take both it and the folder back, and leave the birthmark as it was.
+    /// A phone's system has no such snapshots, or boots them.
+    pub(crate) fn may_go_back_unnoticed(&self) -> bool {
+        !cfg!(any(target_os = "android", target_os = "ios"))
+            && (self.boot.is_none() || self.flaw() == Some(WitnessFlaw::OnTheSameVolume))
     }
 
     /// What is wrong with its place, for a server. A phone has one disk, and a folder that backups skip.
@@ -269,7 +293,7 @@ fn sweep(witnesses: &Path, own: &Path) {
 
 /// The folder that the witness in this file has last examined.
 pub(crate) fn recorded_folder(witness: &Path) -> Option<PathBuf> {
-    Some(str::from_utf8(fs::read(witness).ok()?.get(ID_BYTES..)?).ok()?.into())
+    Some(str::from_utf8(Pedigree::split(fs::read(witness).ok()?.get(ID_BYTES..)?).1).ok()?.into())
 }
 
 /// Where witnesses are kept unless the application says otherwise.
@@ -355,6 +379,26 @@ mod tests {
         let path = witness.path.clone();
         drop(witness);
         assert!(vouches(root.path(), Some(2), &fs::read(path).unwrap(), commits[1].0));
+    }
+
+    #[test]
+    fn the_birthmark_outlasts_a_launch_but_not_a_boot_or_a_restore_in_place() {
+        let root = tempfile::tempdir().unwrap();
+        let launch = |boot| {
+            let mut witness = Witness::open(root.path(), Path::new("/folder"), None).unwrap();
+            witness.boot = Some(boot);
+            witness.examine(None);
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            (witness.birthmark(), witness.path.clone())
+        };
+        let (first, path) = launch(1);
+        let backup = fs::read(&path).unwrap();
+        assert_eq!(launch(1).0, first);
+        assert_ne!(launch(2).0, first);
+        fs::write(&path, backup).unwrap();
+        let restored = launch(1).0;
+        assert_ne!(restored, first);
+        assert_eq!(launch(1).0, restored, "a launch that commits nothing keeps the evidence");
     }
 
     #[test]

@@ -121,8 +121,13 @@ fn damage_anywhere_in_a_download_costs_no_write_and_no_subscription() {
 
 const DAMAGED_SONG: i64 = 0x0123_4567_89ab;
 
+/// In both its copies.
 fn damage_the_song(cluster: &Cluster) {
-    let path = cluster.path("a/driftwood.db");
+    ["a/driftwood.db", "a/driftwood.outbox"].iter().for_each(|it| damage_the_song_in(cluster, it));
+}
+
+fn damage_the_song_in(cluster: &Cluster, file: &str) {
+    let path = cluster.path(file);
     let mut file = fs::read(&path).unwrap();
     // That key's first bytes, as they are stored.
     let places =
@@ -167,20 +172,39 @@ fn damage_to_writes_is_reported_once_and_those_before_it_are_delivered() {
 }
 
 #[test]
-#[should_panic(expected = "sound writes are lost")]
-fn known_issue_damage_to_one_write_takes_its_page() {
-    let cluster = Cluster::stopped(1);
+fn damage_to_one_copy_of_a_write_costs_no_write() {
+    // An earlier release made no second copy.
+    let histories =
+        [("a/driftwood.db", false), ("a/driftwood.outbox", false), ("a/driftwood.db", true)];
+    for (file, is_upgraded) in histories {
+        let cluster = Cluster::running(1);
+        let phone = cluster.phone("a");
+        (0..64).for_each(|_| _ = play(&phone, 1));
+        phone.add("plays", DAMAGED_SONG, 1).unwrap();
+        (0..100).for_each(|_| _ = play(&phone, 1));
+        drop(phone);
+        if is_upgraded {
+            fs::remove_file(cluster.path("a/driftwood.outbox")).unwrap();
+            drop(cluster.phone("a"));
+        }
+        damage_the_song_in(&cluster, file);
+        let (phone, reader) = (cluster.phone("a"), cluster.phone("b"));
+        assert!(phone.sync().unwrap().safe, "sound writes are lost");
+        cluster.assert_count(164);
+        reader.sync().unwrap();
+        assert_eq!(reader.value("plays", DAMAGED_SONG).unwrap(), Value::Int(1));
+    }
+}
+
+#[test]
+fn the_second_copy_of_the_outbox_shrinks_as_writes_fold() {
+    let cluster = Cluster::running(1);
     let phone = cluster.phone("a");
-    (0..64).for_each(|_| _ = play(&phone, 1));
-    phone.add("plays", DAMAGED_SONG, 1).unwrap();
-    (0..100).for_each(|_| _ = play(&phone, 1));
-    drop(phone);
-    damage_the_song(&cluster);
-    let open = || Device::open(cluster.path("a"), cluster.config("a"));
-    let phone = open().or_else(|_| open()).unwrap();
-    // Some damage shows only when the page is read.
-    _ = phone.undelivered(driftwood::WriteId(0));
-    assert!(phone.status().unwrap().in_doubt <= 1, "sound writes are lost");
+    let bytes = || fs::metadata(cluster.path("a/driftwood.outbox")).unwrap().len();
+    (0..50).for_each(|_| _ = play(&phone, 100));
+    assert!((20_000..60_000).contains(&bytes()), "{} bytes", bytes());
+    eventually(|| phone.sync().is_ok() && phone.status().unwrap().folded == 5000);
+    assert!(bytes() < 1000, "{} bytes", bytes());
 }
 
 #[test]

@@ -253,7 +253,8 @@ pub fn impressions(campaign: i64, count: u64) -> SyncRequest {
     let cell =
         Cell { tally: app.find("impressions").unwrap(), lane: Lane::Up, key: campaign.into() };
     let updates = Updates::pack([&Update { cell, amount: count }]).encode();
-    let upload = Upload { ledger: LedgerId(0), nonce: 1, base: Mark::default(), updates };
+    let upload =
+        Upload { ledger: LedgerId(0), nonce: 1, base: Mark::default(), updates, withdrawn: 0 };
     SyncRequest {
         sdk: Default::default(),
         version: driftwood_protocol::VersionId::first(&app),

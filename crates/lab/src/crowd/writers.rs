@@ -57,7 +57,7 @@ fn request(app: &App, writers: Range<u64>, amount: u64) -> Result<SyncRequest> {
     let upload = |nonce: u64| {
         let cell = Cell { tally, lane: Lane::Up, key: ((nonce % CAMPAIGNS) as i64).into() };
         let updates = Updates::pack([&Update { cell, amount }]).encode();
-        Upload { ledger: LedgerId(0), nonce, base: Mark::default(), updates }
+        Upload { ledger: LedgerId(0), nonce, base: Mark::default(), updates, withdrawn: 0 }
     };
     let uploads = writers.map(upload).collect();
     Ok(SyncRequest {

@@ -219,7 +219,7 @@ impl Clients {
     ) {
         let ledger = cluster.layout.ledgers_of(home).next().expect("each edge keeps a ledger");
         let nonce: u64 = self.rng.random();
-        let uploads = vec![Upload { ledger, nonce, base: Mark::default(), updates }];
+        let uploads = vec![Upload { ledger, nonce, base: Mark::default(), updates, withdrawn: 0 }];
         let request = sync_request(uploads, cluster);
         let caller = Caller::new(&nonce.to_string(), role);
         cluster.ask(at, Request::Sync(caller, request));

@@ -72,6 +72,11 @@ impl Gaps {
         self.unfolded(stream).without(self.undelivered(stream).iter())
     }
 
+    /// Those of them that are refused.
+    pub fn kept_refused(&self, stream: &Stream) -> Runs {
+        self.undelivered(stream).within(&self.refused)
+    }
+
     /// Those of them that are neither safe nor declined.
     pub fn pending(&self, stream: &Stream) -> Runs {
         self.undelivered(stream).without(self.waiting.iter()).without(self.refused.iter())
@@ -99,8 +104,8 @@ impl Gaps {
         let folded = stream.ids(folded.after, folded.last);
         // An edge may have taken a write before another declined it. A sealed ledger's marks do not
         // show that, since they also pass what is in doubt.
-        let declined = (self.undelivered(stream).without(self.pending(stream).iter()))
-            .without(stream.is_sealed.then_some(folded));
+        let declined = self.undelivered(stream).within(&self.waiting);
+        let declined = declined.without(stream.is_sealed.then_some(folded));
         for run in self.safe_and_unfolded(stream).iter().chain(declined.iter()) {
             if folded.after <= run.after && run.after < folded.last {
                 let end = stream.last_write_end(disk, stream.places(run.within(folded)))?;
@@ -114,7 +119,6 @@ impl Gaps {
 
     fn note_safe(&mut self, ids: Run) {
         self.has_changed |= self.safe.insert(ids) | self.waiting.remove(ids);
-        self.has_changed |= self.refused.remove(ids);
     }
 
     /// An edge has taken the writes `ids`, so they no longer wait.
@@ -157,11 +161,6 @@ impl Gaps {
         let (safe, folded) = (stream.ids(0, stream.safe), stream.ids(0, stream.folded));
         self.has_changed |= self.waiting.remove(safe) | self.safe.remove(safe);
         self.has_changed |= self.released.remove(folded);
-    }
-
-    /// A stream's own prefix has passed `ids`, so an edge has taken them after all.
-    pub fn note_counted(&mut self, ids: Run) {
-        self.has_changed |= self.refused.remove(ids);
     }
 
     /// The ledger of `stream` has lost its disks, so what is only safe must be sent again.

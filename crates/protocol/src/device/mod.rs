@@ -36,6 +36,7 @@ mod undelivered;
 mod unread;
 mod unreflected;
 mod uploads;
+mod withdrawals;
 mod writes;
 
 pub use days::Uptime;

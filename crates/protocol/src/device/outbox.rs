@@ -5,8 +5,14 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{DeviceError, Stage, Strays, WriteId, gaps::Gaps, stream::Stream, writes::Writes};
-use crate::{LedgerId, OpenError, Receipt, Run, Storage, ranges::Runs};
+use super::{
+    DeviceError, Stage, Strays, WriteId,
+    gaps::Gaps,
+    stream::Stream,
+    withdrawals::{Withdrawal, Withdrawals},
+    writes::Writes,
+};
+use crate::{LedgerId, OpenError, Receipt, Run, Storage, Upload, ranges::Runs};
 
 /// The record is rewritten with every write, so beyond this many runs a stream's are joined.
 const DOUBT_RUNS_MAX: usize = 256;
@@ -24,10 +30,13 @@ pub(super) struct Outbox {
     /// They can be many, so they are stored apart from the record, which each write rewrites.
     #[serde(skip)]
     gaps: Gaps,
+    #[serde(skip)]
+    withdrawals: Withdrawals,
 }
 
 impl Outbox {
     pub fn load_gaps(&mut self, disk: &mut dyn Storage) -> Result<(), OpenError> {
+        self.withdrawals = Withdrawals::load(disk)?;
         Gaps::load(disk, self.saved).map(|gaps| self.gaps = gaps)
     }
 
@@ -109,10 +118,12 @@ impl Outbox {
         {
             // Which updates are in doubt, a reply says only of those that were sent.
             let judged = if base <= stream.safe { end.max(stream.safe) } else { stream.safe };
-            stream.fold_writes(
-                disk,
-                folded.last.min(if stream.is_sealed { judged } else { u64::MAX }),
-            )?;
+            let mut last = folded.last.min(if stream.is_sealed { judged } else { u64::MAX });
+            // The ledger has the stamps of refused writes too, which the application is yet to read.
+            if let Some(refused) = self.gaps.kept_refused(stream).iter().next() {
+                last = last.min(stream.places(refused).after);
+            }
+            stream.fold_writes(disk, last)?;
         }
         // A write is called safe only with all that came before it.
         if receipt.safe && base <= stream.safe {
@@ -122,7 +133,6 @@ impl Outbox {
         let place = |seq: u64| seq.clamp(safe_before, safe);
         let in_doubt = Vec::from_iter(in_doubt);
         let mut runs = Vec::from_iter(in_doubt.iter().map(|run| (place(run.0), place(run.1))));
-        self.gaps.note_counted(stream.ids(safe_before, safe));
         // What lies behind a gap is judged as the prefix is, but no hash has verified it.
         let mut unverified = self.gaps.safe_and_unfolded(stream).without([stream.ids(0, safe)]);
         if self.gaps.note_receipt(disk, stream, stream.ids(base, end), receipt)? {
@@ -157,15 +167,53 @@ impl Outbox {
     }
 
     /// Notes which of the writes `sent` of stream `nonce` an edge has declined, for now or for good.
-    pub fn note_verdict(&mut self, nonce: u64, sent: Run, waiting: &Runs, refused: &Runs) {
+    /// Returns the withdrawals that begin with that.
+    pub fn note_verdict(
+        &mut self,
+        disk: &mut dyn Storage,
+        (nonce, sent): (u64, Run),
+        waiting: &Runs,
+        refused: &Runs,
+    ) -> Result<&[Withdrawal], OpenError> {
         let Some(stream) = self.streams.iter_mut().find(|stream| stream.nonce == nonce) else {
-            return;
+            return Ok(&[]);
         };
+        let news =
+            refused.within(&self.gaps.undelivered(stream)).without(self.gaps.refused().iter());
         let allowed = Runs::from(sent).without(waiting.with(refused).iter());
         allowed.iter().for_each(|ids| self.gaps.note_taken(ids));
         self.gaps.note_declined(stream, waiting, false);
         // A stream keeps all that follows a refused write until that is discarded, so it must not grow.
         stream.open &= !self.gaps.note_declined(stream, refused, true);
+        self.withdrawals.begin(disk, stream, &news)
+    }
+
+    pub fn withdrawals(&self) -> impl Iterator<Item = Withdrawal> {
+        self.withdrawals.iter()
+    }
+
+    pub fn note_withdrawal(&mut self, disk: &mut dyn Storage, upload: &Upload, receipt: Receipt) {
+        self.withdrawals.note(disk, upload, receipt);
+    }
+
+    /// `receipt` without the doubt that the device's own withdrawal has cast on the copies of `stream`.
+    pub fn without_own_note(&self, stream: &Stream, mut receipt: Receipt) -> Receipt {
+        let is_own = |place| {
+            let id = stream.offset.saturating_add(place);
+            !stream.is_sealed && place <= stream.head.seq && self.gaps.refused().contains(id)
+        };
+        receipt.standing.iter_mut().filter(|it| is_own(it.skipped)).for_each(|it| it.skipped = 0);
+        receipt
+    }
+
+    /// The writes that the application is told are waiting: also refused ones, until they are withdrawn.
+    pub fn waiting(&self) -> Runs {
+        let refused = Runs::from_iter(
+            self.streams
+                .iter()
+                .flat_map(|stream| Vec::from_iter(self.gaps.kept_refused(stream).iter())),
+        );
+        self.gaps.waiting().with(&self.withdrawals.ids().within(&refused))
     }
 
     /// Lets go of the declined write that ends at `write`, unless it has already.
@@ -276,9 +324,9 @@ impl Outbox {
 
     /// How many updates are refused, and not yet discarded.
     pub fn refused(&self) -> u64 {
-        let kept = |stream| self.gaps.undelivered(stream);
-        let refused = |kept: Runs| kept.len() - kept.without(self.gaps.refused().iter()).len();
-        self.streams.iter().map(kept).map(refused).sum()
+        let withdrawing = self.withdrawals.ids();
+        let refused = |stream| self.gaps.kept_refused(stream).without(withdrawing.iter()).len();
+        self.streams.iter().map(refused).sum()
     }
 
     pub fn gaps(&self) -> &Gaps {
@@ -317,7 +365,7 @@ impl Outbox {
     /// A write that stands for those. It is never one that waits, and is refused only if all are.
     pub fn open_doubt(&self) -> Option<WriteId> {
         let doubts = self.doubts.iter().map(|&(after, last)| Run { after, last });
-        let doubts = Runs::from_iter(doubts).without(self.gaps.waiting().iter());
+        let doubts = Runs::from_iter(doubts).without(self.waiting().iter());
         let last = |runs: &Runs| runs.iter().last().map(|run| WriteId(run.last));
         let write = last(&doubts.without(self.gaps.refused().iter())).or(last(&doubts));
         write.filter(|_| self.has_open_doubts())
@@ -336,7 +384,10 @@ impl Outbox {
     pub fn stage(&self, write @ WriteId(count): WriteId) -> Stage {
         match self.stream_of(write) {
             _ if count > self.saved => Stage::Saved,
-            _ if self.gaps.refused().contains(count) => Stage::Refused,
+            _ if self.gaps.refused().contains(count) => match self.waiting().contains(count) {
+                true => Stage::Saved,
+                false => Stage::Refused,
+            },
             _ if self.is_in_doubt(write) => Stage::InDoubt,
             Some(stream) if self.gaps.undelivered(stream).contains(count) => Stage::Saved,
             Some(stream) if self.gaps.unfolded(stream).contains(count) => Stage::Safe,
@@ -377,7 +428,7 @@ mod tests {
     fn a_device_that_returns_to_its_first_home_takes_a_new_writer_there() {
         let (mut outbox, disk) = (Outbox::default(), &mut MemoryStorage::default());
         let cell = Cell { tally: RelationId(1), lane: Lane::Up, key: 1.into() };
-        let updates = Writes { updates: vec![Update { cell, amount: 1 }], continued: vec![false] };
+        let updates = Writes::of_call(vec![Update { cell, amount: 1 }]).unwrap();
         for home in [0, 1] {
             outbox.append(disk, LedgerId(home), 7, &updates).unwrap();
         }
@@ -397,7 +448,7 @@ mod tests {
         let (mut outbox, disk) = (Outbox::default(), &mut MemoryStorage::default());
         let cell = Cell { tally: RelationId(1), lane: Lane::Up, key: 1.into() };
         let [own, twins] = [1, 2].map(|amount| Update { cell: cell.clone(), amount });
-        let writes = Writes { updates: vec![own], continued: vec![false] };
+        let writes = Writes::of_call(vec![own]).unwrap();
         outbox.append(disk, LedgerId(0), 7, &writes).unwrap();
         let summarized = Some(Mark::default().after(&twins));
         let standing = Some(Standing { summarized, ..Standing::default() });

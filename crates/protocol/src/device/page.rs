@@ -18,6 +18,9 @@ pub(super) struct Page {
     updates: Vec<Update>,
     #[serde(skip)]
     joins: Joins,
+    /// As in [`Writes`]. They follow the joins, if there are any.
+    #[serde(skip)]
+    tags: Vec<(usize, u32)>,
 }
 
 /// Which of the places in a page lie within a write. It follows the page, unless none does. So each
@@ -31,19 +34,25 @@ struct Joins {
 
 impl Page {
     pub fn new(base: Mark) -> Self {
-        Self { base, updates: Vec::new(), joins: Joins::default() }
+        Self { base, updates: Vec::new(), joins: Joins::default(), tags: Vec::new() }
     }
 
     pub fn decode(record: &[u8]) -> Option<Self> {
         let (page, rest): (Self, _) = stored::decode_front(record).ok()?;
-        let joins = if rest.is_empty() { Joins::default() } else { stored::decode(rest).ok()? };
-        (page.len() <= PAGE_UPDATES as usize).then_some(Self { joins, ..page })
+        let (joins, rest) = match rest {
+            [] => (Joins::default(), rest),
+            _ => stored::decode_front(rest).ok()?,
+        };
+        let tags = if rest.is_empty() { Vec::new() } else { stored::decode(rest).ok()? };
+        (page.len() <= PAGE_UPDATES as usize).then_some(Self { joins, tags, ..page })
     }
 
     pub fn encode(&self) -> Bytes {
-        match self.joins == Joins::default() {
-            true => stored::encode(self),
-            false => [stored::encode(self), stored::encode(&self.joins)].concat().into(),
+        let parts = [stored::encode(self), stored::encode(&self.joins), stored::encode(&self.tags)];
+        match self.tags.is_empty() {
+            true if self.joins == Joins::default() => parts[0].clone(),
+            true => parts[..2].concat().into(),
+            false => parts.concat().into(),
         }
     }
 
@@ -57,11 +66,21 @@ impl Page {
 
     /// The place `seq`, which must lie within the page.
     pub fn mark_at(&self, seq: u64) -> Mark {
-        self.updates[..(seq - self.base.seq) as usize].iter().fold(self.base, Mark::after)
+        self.walk(self.base, seq)
+    }
+
+    /// The same, from an earlier place in the page.
+    pub fn walk(&self, from: Mark, seq: u64) -> Mark {
+        let places = (from.seq - self.base.seq) as usize..(seq - self.base.seq) as usize;
+        places.fold(from, |mark, at| mark.after(&self.updates[at]).tagged(self.tag_at(at + 1)))
+    }
+
+    fn tag_at(&self, count: usize) -> u32 {
+        self.tags.iter().find(|(end, _)| *end == count).map_or(0, |&(_, tag)| tag)
     }
 
     pub fn end(&self) -> Mark {
-        self.updates.iter().fold(self.base, Mark::after)
+        self.mark_at(self.base.seq + self.len() as u64)
     }
 
     /// The places that lie between two writes, in order, from its base to its end.
@@ -77,6 +96,9 @@ impl Page {
         for (at, &goes_on) in (self.len()..).zip(&writes.continued[range.clone()]) {
             self.joins.after |= u64::from(goes_on) << at;
         }
+        let (len, tags) = (self.len(), writes.tags.iter());
+        let tags = tags.filter(|(end, _)| range.contains(&(end - 1)));
+        self.tags.extend(tags.map(|&(end, tag)| (len + end - range.start, tag)));
         self.updates.extend_from_slice(&writes.updates[range]);
     }
 
@@ -86,6 +108,8 @@ impl Page {
             if places.contains(&(self.base.seq + at)) {
                 writes.updates.push(update);
                 writes.continued.push(self.joins.after >> at & 1 == 1);
+                let tag = self.tags.iter().find(|(end, _)| *end as u64 == at + 1);
+                writes.tags.extend(tag.map(|&(_, tag)| (writes.updates.len(), tag)));
             }
         }
     }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use driftwood_flow::{App, Changes, Claims, Holder, Key, RelationId, TallyOp};
 use driftwood_lattice::{Lattice, Level};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     DeviceError, Stage, Status, WriteId, allowance,
@@ -45,6 +46,8 @@ pub struct Device {
     pub(super) has_heard_file: bool,
     /// Present if the holder began without some of the device's own numbers.
     pub(super) recalled: Option<Recalled>,
+    /// The folder may have gone back unnoticed, and has not written since.
+    pub(super) suspects_rollback: bool,
     entropy: u128,
     changes: Vec<(RelationId, Changes)>,
 }
@@ -116,6 +119,7 @@ impl Device {
             expired: super::expired::load(disk)?,
             unreflected: UnreflectedLedgers::load(disk)?,
             recalled,
+            suspects_rollback: false,
             entropy: start.entropy,
             changes: Vec::new(),
         })
@@ -139,6 +143,18 @@ impl Device {
         }
         Ok(device)
     }
+
+    /// Call it after opening if the disk may have gone back though it is vouched for, as a browser's may.
+    ///
+    /// Until the device writes, each sync asks how its writer stands, so that it takes a fresh one if
+    /// another copy has written on. If it writes first, that write gets a random tag. Whatever is then
+    /// lost is in doubt, even if the other copy has made the very same writes. The tag ends a batch.
+    pub fn suspect_rollback(&mut self) {
+        self.suspects_rollback = true;
+    }
+
+    /// The first byte of the keys that hold the unfolded writes. Only those cannot be fetched again.
+    pub const OUTBOX_SPACE: u8 = Space::Outbox as u8;
 
     /// Where [`Self::open_folder`] notes the birthmark.
     pub fn birthmark_key() -> Vec<u8> {
@@ -206,8 +222,15 @@ impl Device {
             }
             let tally = updates[0].cell.tally;
             let too_large = || DeviceError::OverLimit(self.app[tally].name.clone());
-            let writes = Writes::of_call(updates).ok_or_else(too_large)?;
+            let mut writes = Writes::of_call(updates).ok_or_else(too_large)?;
             let saved = self.record.outbox.saved;
+            // A fresh writer's name is random already.
+            if std::mem::take(&mut self.suspects_rollback)
+                && self.record.outbox.open_stream(self.record.homing.home).is_some()
+            {
+                let tag = xxh3_64(&self.entropy.to_le_bytes()) as u32;
+                writes.tags.push((writes.updates.len(), tag.max(1)));
+            }
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
             self.count_expired(disk, &writes.updates, None, self.holder().calendar().agreed);
             self.tokens.note_write(disk, &self.app, &self.identity, saved);
@@ -372,7 +395,7 @@ impl Device {
             safe: outbox.safe(),
             folded: outbox.folded(),
             in_doubt: outbox.in_doubt(),
-            waiting: outbox.gaps().waiting().len(),
+            waiting: outbox.waiting().len(),
             refused: outbox.refused(),
             expired: self.expired,
             last_sync_ms: *last_sync_ms,

@@ -275,11 +275,10 @@ impl Device {
     pub fn begin_sync(&mut self) -> Session {
         self.subscriptions.begin_sync();
         let outbox = &self.record.outbox;
-        Session {
-            deliveries: Deliveries::plan(outbox, self.retries_waiting),
-            before: outbox.open_stream(self.record.homing.home).cloned(),
-            ..self.begin_download()
-        }
+        let before = outbox.open_stream(self.record.homing.home).cloned();
+        let mut deliveries = Deliveries::plan(outbox, self.retries_waiting);
+        before.iter().filter(|_| self.suspects_rollback).for_each(|it| deliveries.ask_about(it));
+        Session { deliveries, before, ..self.begin_download() }
     }
 
     /// Begins a sync that hands nothing over, for when an edge has refused or delayed the uploads.
@@ -782,7 +781,7 @@ impl Device {
         record.homing.observe(now_ms, &reply.homes, folding);
         let settled = record.outbox.is_settled_through(session.goal);
         let safe = settled && !record.outbox.has_open_doubts();
-        let (waiting, refused) = (record.outbox.gaps().waiting().len(), record.outbox.refused());
+        let (waiting, refused) = (record.outbox.waiting().len(), record.outbox.refused());
         let safe = safe && waiting + refused == 0;
         // An edge that lacks the device's version says nothing of what the others would take.
         let is_edge_older = reply.version.as_ref().is_some_and(|it| it.id < followed);

@@ -75,7 +75,7 @@ impl Stream {
             let end = writes.updates.len().min(done + PAGE_UPDATES as usize - page.len());
             page.extend(writes, done..end);
             disk.put(&self.page_key(self.head.seq), &page.encode());
-            self.head = writes.updates[done..end].iter().fold(self.head, Mark::after);
+            self.head = page.walk(self.head, self.head.seq + (end - done) as u64);
             done = end;
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use driftwood_flow::{Key, RelationId, TallyKind, TallyOp};
 
-use super::{Device, DeviceError, WriteId};
+use super::{Device, DeviceError, Stage, WriteId};
 use crate::{Run, Storage, Update};
 
 /// One call reads about this many updates.
@@ -31,7 +31,7 @@ pub enum Holdup {
     /// An edge has declined it, and a later sync may get it taken. The cluster may lack the game's SQL
     /// file, or the key of the token under which it was saved.
     Waiting,
-    /// It is [refused for good](super::Stage::Refused).
+    /// It is [refused for good](Stage::Refused).
     Refused,
 }
 
@@ -109,8 +109,11 @@ impl Device {
         discarded
     }
 
-    fn holdup(&self, WriteId(id): WriteId) -> Holdup {
+    fn holdup(&self, write @ WriteId(id): WriteId) -> Holdup {
         match self.record.outbox.gaps() {
+            gaps if gaps.refused().contains(id) && self.stage(write) == Stage::Saved => {
+                Holdup::Waiting
+            }
             gaps if gaps.refused().contains(id) => Holdup::Refused,
             gaps if gaps.waiting().contains(id) => Holdup::Waiting,
             _ => Holdup::Pending,

@@ -30,7 +30,7 @@ impl UnreadWrites {
     /// Asks how the writer stands.
     pub fn inquiry(&self) -> Upload {
         let updates = Updates::default().encode();
-        Upload { ledger: self.ledger, nonce: self.nonce, base: self.end, updates }
+        Upload { ledger: self.ledger, nonce: self.nonce, base: self.end, updates, withdrawn: 0 }
     }
 
     /// `None` if no keeper has answered.

@@ -53,7 +53,7 @@ impl UnreflectedLedgers {
         let folded = receipt.standing.unwrap_or_default().folded;
         let news =
             [stream.ids(folded.after, folded.last)].into_iter().chain(receipt.safe.then_some(sent));
-        let undelivered = outbox.gaps().undelivered(stream);
+        let undelivered = outbox.gaps().undelivered(stream).without(outbox.gaps().refused().iter());
         for ids in undelivered.within(&Runs::from_iter(news)).iter() {
             let Run { after: mut next, last } = stream.places(ids);
             while next < last {

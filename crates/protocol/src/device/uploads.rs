@@ -3,11 +3,14 @@
 //! Each stream is sent from its safe mark. Writes that an edge declines are [left out](super::gaps), which
 //! splits the stream into stretches. A request has the writes of only one [token](super::tokens).
 
+use std::collections::VecDeque;
+
 use super::{
     Device, DeviceError, allowance,
     outbox::Outbox,
     stream::Stream,
     tokens::{SavedToken, file_of_game},
+    withdrawals::Withdrawal,
     writes::{self, Writes},
 };
 use crate::{
@@ -17,13 +20,13 @@ use crate::{
 
 /// With small pieces, a request that has this many bytes of batches takes no other.
 const SMALL_UPLOADS_BYTES: usize = 16 << 10;
-/// Of so many refused runs of a stream, each sync asks whether an edge had taken them earlier.
-const REFUSALS_CHECKED_MAX: usize = 4;
 
 /// What one sync has still to send.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Deliveries {
     due: Vec<Delivery>,
+    /// They follow those.
+    withdrawals: Vec<Withdrawal>,
     /// Waiting writes, which are sent only if there is a sign that this edge would take them.
     postponed: Vec<Delivery>,
     /// The edge has declined some write, so it lacks a file that would allow more than the followed one.
@@ -59,6 +62,8 @@ pub(super) struct Uploads {
 pub(super) struct Extent {
     end: u64,
     goal: u64,
+    /// The upload before it is of the same delivery.
+    follows: bool,
 }
 
 /// What the receipts of one reply mean for the rest of the sync.
@@ -78,25 +83,28 @@ impl Deliveries {
         let (mut plan, gaps) = (Self::default(), outbox.gaps());
         for stream in outbox.streams() {
             let unfolded = gaps.unfolded(stream);
-            let (waiting, refused) =
-                (unfolded.within(gaps.waiting()), unfolded.within(gaps.refused()));
+            let waiting = unfolded.within(gaps.waiting());
             plan.due.extend(Delivery::stretches(outbox, stream, &unfolded));
-            for ids in refused.iter().take(REFUSALS_CHECKED_MAX) {
-                plan.due.push(Delivery::new(stream, Run { after: ids.last, ..ids }));
-            }
             plan.postponed.extend(waiting.iter().map(|ids| Delivery::new(stream, ids)));
             if let Some(first) = waiting.iter().next().filter(|_| !retries_waiting) {
                 plan.due.push(Delivery { is_trial: true, ..Delivery::new(stream, first) });
             }
         }
+        plan.withdrawals.extend(outbox.withdrawals());
         if retries_waiting {
             plan.retry_waiting();
         }
         plan
     }
 
+    /// Finds out how `stream` stands, even if all of it is folded.
+    pub fn ask_about(&mut self, stream: &Stream) {
+        let end = stream.ids(stream.head.seq, stream.head.seq);
+        self.due.extend(stream.is_folded().then(|| Delivery::new(stream, end)));
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.due.is_empty()
+        self.due.is_empty() && self.withdrawals.is_empty()
     }
 
     /// How many updates are still to be sent.
@@ -166,7 +174,8 @@ impl Device {
         // So until it has declined a write, what the followed file does not grant goes last, and alone.
         let mut doubtful = None;
         let bytes_max = if is_small { SMALL_UPLOADS_BYTES } else { Updates::BYTES_MAX };
-        for delivery in &deliveries.due {
+        let mut due = VecDeque::from_iter(deliveries.due.iter().map(|&it| (it, false)));
+        while let Some((delivery, follows)) = due.pop_front() {
             if chosen.len() == SyncRequest::UPLOADS_MAX || bytes >= bytes_max {
                 is_last = false;
                 break;
@@ -190,10 +199,17 @@ impl Device {
                 true => writes.pack(1),
                 false => self.batch(&writes, granted, own_token, is_small),
             };
-            let extent = Extent { end: base.seq + batch.len() as u64, goal: delivery.goal };
+            let end = base.seq + batch.len() as u64;
+            let extent = Extent { end, goal: delivery.goal, follows };
+            // A batch that only a tag has ended costs no further request.
+            let goes_on = writes.tag_at(batch.len()) != 0
+                && end < delivery.goal
+                && granted > 0
+                && !self.record.outbox.has_gaps(stream);
             let updates = batch.encode();
-            let upload = Upload { ledger: stream.ledger, nonce: stream.nonce, base, updates };
-            is_last &= extent.end >= delivery.goal || delivery.is_trial;
+            let upload =
+                Upload { ledger: stream.ledger, nonce: stream.nonce, base, updates, withdrawn: 0 };
+            is_last &= extent.end >= delivery.goal || delivery.is_trial || goes_on;
             if granted == 0 && !batch.is_empty() {
                 is_last &= deliveries.due.len() == 1;
                 doubtful.get_or_insert((upload, extent, own_token));
@@ -205,13 +221,22 @@ impl Device {
                 is_last = false;
                 break;
             }
-            if extent.end < delivery.goal && self.record.outbox.has_gaps(stream) {
+            if goes_on {
+                due.push_front((Delivery { next: end, ..delivery }, true));
+            } else if extent.end < delivery.goal && self.record.outbox.has_gaps(stream) {
                 is_last &= deliveries.due.len() == 1;
                 break;
             }
         }
         if let Some((upload, extent, own_token)) = doubtful.filter(|_| chosen.is_empty()) {
             (chosen, token) = (vec![(upload, extent)], Some(own_token));
+        }
+        // Only a request's last batch can go in pieces, so withdrawals have requests of their own.
+        let room = if chosen.is_empty() { SyncRequest::UPLOADS_MAX } else { 0 };
+        is_last &= deliveries.withdrawals.len() <= room;
+        for upload in deliveries.withdrawals.iter().take(room).map(Withdrawal::upload) {
+            let end = upload.base.seq;
+            chosen.push((upload, Extent { end, goal: end, follows: false }));
         }
         let (uploads, extents) = chosen.into_iter().unzip();
         let saved_under = token.map(|token| Box::new(self.saved_under(token)));
@@ -269,10 +294,16 @@ impl Device {
     ) -> Result<Received, DeviceError> {
         let (outbox, mut received) = (&mut self.record.outbox, Received::default());
         let uncounted_before = outbox.in_doubt() + outbox.gaps().refused().len();
-        for (place, ((upload, &Extent { end, goal }), &receipt)) in
+        for (place, ((upload, &Extent { end, goal, follows }), &receipt)) in
             request.uploads.iter().zip(extents).zip(&reply.receipts).enumerate()
         {
+            if upload.withdrawn > 0 {
+                outbox.note_withdrawal(disk, upload, receipt);
+                deliveries.withdrawals.retain(|it| !it.is_in(upload));
+                continue;
+            }
             let Some(stream) = outbox.stream(upload.nonce) else { continue };
+            let receipt = outbox.without_own_note(stream, receipt);
             let sent = stream.ids(upload.base.seq, end);
             let declined = Vec::from_iter(reply.declined.iter().filter(|it| it.upload == place));
             // An edge that lacks the seal would release the device from what nobody has recorded.
@@ -295,7 +326,9 @@ impl Device {
             if !declined.is_empty() && waiting.is_empty() && refused.is_empty() {
                 return Err(DeviceError::WrongReply);
             }
-            outbox.note_verdict(upload.nonce, sent, &waiting, &refused);
+            let withdrawals =
+                outbox.note_verdict(disk, (upload.nonce, sent), &waiting, &refused)?;
+            deliveries.withdrawals.extend(withdrawals);
             outbox.note(disk, upload.nonce, (upload.base.seq, end), receipt, in_doubt)?;
             let Some(stream) = outbox.stream(upload.nonce) else { continue };
             // These updates may never count: their ledger is sealed, or a clone had others counted
@@ -312,6 +345,10 @@ impl Device {
             let Some(at) = deliveries.due.iter().position(is_its_own) else { continue };
             let delivery = &mut deliveries.due[at];
             deliveries.has_declined |= !declined.is_empty();
+            if follows && delivery.next != upload.base.seq {
+                // The receipt before this one has sent the delivery elsewhere.
+                continue;
+            }
             if delivery.is_trial {
                 deliveries.due.remove(at);
                 if !outbox.gaps().waiting().overlaps(sent) {

@@ -4,6 +4,10 @@
 //! A call that fits in no batch is refused. Up to storage version 10, each of its updates was a write of its own.
 //!
 //! Invariant: the ends are fixed when the call is made. So every copy of the folder sends the same writes.
+//!
+//! Two copies of a folder may make equal writes under one stamp. So a write can have a random *tag*, which is
+//! added to the writer's hash. A keeper takes the writer's word for the hash at the end of a batch, and
+//! works out those within it. So a tagged write ends its batch.
 
 use crate::{Update, Updates, wire};
 
@@ -17,6 +21,8 @@ pub(super) struct Writes {
     pub updates: Vec<Update>,
     /// For each update, whether the next belongs to the same write.
     pub continued: Vec<bool>,
+    /// Each tag, after the number of updates up to the end of its write.
+    pub tags: Vec<(usize, u32)>,
 }
 
 impl Writes {
@@ -25,7 +31,13 @@ impl Writes {
         let count = updates.len();
         let fits =
             Updates::pack(&updates).len() == count && wire::size(&updates) <= STORED_BYTES_MAX;
-        fits.then(|| Self { continued: (1..=count).map(|place| place < count).collect(), updates })
+        let continued = (1..=count).map(|place| place < count).collect();
+        fits.then_some(Self { continued, updates, tags: Vec::new() })
+    }
+
+    /// The tag of the write that ends after `count` updates, or else 0.
+    pub fn tag_at(&self, count: usize) -> u32 {
+        self.tags.iter().find(|(end, _)| *end == count).map_or(0, |&(_, tag)| tag)
     }
 
     /// How many of the first `count` updates are in whole writes.
@@ -37,9 +49,11 @@ impl Writes {
     pub fn pack(&self, count: usize) -> Updates {
         let first = self.continued.iter().position(|&goes_on| !goes_on).map_or(0, |last| last + 1);
         let pack = |count| Updates::pack(&self.updates[..self.whole(count).max(first)]);
-        let batch = pack(count);
+        let batch = pack(self.tags.first().map_or(count, |&(end, _)| end.min(count)));
         let is_whole = self.whole(batch.len()) == batch.len();
-        if is_whole { batch } else { pack(batch.len()) }.in_writes(&self.continued)
+        let batch = if is_whole { batch } else { pack(batch.len()) };
+        let tag = self.tag_at(batch.len());
+        batch.in_writes(&self.continued).tagged(tag)
     }
 }
 

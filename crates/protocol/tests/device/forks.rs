@@ -167,3 +167,64 @@ fn a_clone_stops_showing_updates_that_are_in_doubt_though_they_never_became_safe
     assert_eq!(cluster.settled_count(4), 0);
     assert_eq!((clone.count(4), clone.device.status().resets), (0, 1));
 }
+
+/// A phone whose one update is folded, and an image of it. Both know that their disks may go back.
+fn wary_twins(cluster: &mut Cluster) -> (Phone, Phone) {
+    let (mut phone, mut image) = twins(cluster);
+    [&mut phone, &mut image].into_iter().for_each(|it| it.device.suspect_rollback());
+    (phone, image)
+}
+
+#[test]
+fn an_image_is_not_told_safe_though_its_original_has_made_the_very_same_writes() {
+    for (writes, seat) in [(2, 0), (5, 1), (9, 2), (2, 4), (5, 4), (9, 4)] {
+        let mut cluster = Cluster::new(6);
+        let (mut phone, mut image) = wary_twins(&mut cluster);
+        (0..5).for_each(|_| _ = phone.show(2, 1));
+        phone.drain(&mut cluster, 0);
+        (0..writes).for_each(|_| _ = image.show(2, 1));
+        image.restart();
+        let outcome = image.sync(&mut cluster, seat);
+        assert_eq!((outcome.safe, outcome.in_doubt), (false, writes));
+    }
+}
+
+#[test]
+fn an_image_that_syncs_before_it_writes_loses_nothing() {
+    for seat in [0, 4] {
+        let mut cluster = Cluster::new(6);
+        let (mut phone, mut image) = wary_twins(&mut cluster);
+        phone.show(2, 5);
+        phone.drain(&mut cluster, 0);
+        assert!(image.sync(&mut cluster, seat).safe);
+        image.show(2, 3);
+        assert!(image.sync(&mut cluster, seat).safe);
+        assert_eq!(cluster.settled_count(2), 8);
+    }
+}
+
+#[test]
+fn tags_cost_no_writer_and_no_request_and_no_backup_takes_them_for_a_fork() {
+    let mut cluster = Cluster::new(3);
+    let (mut phone, _) = twins(&mut cluster);
+    let (mut backups, mut total) = (Vec::new(), 0);
+    for launch in 0..40 {
+        phone.restart();
+        phone.device.suspect_rollback();
+        for times in [1 + launch * 7 % 70, 1, 3] {
+            phone.show(2, times);
+            total += times as u64;
+        }
+        backups.push(phone.copy(false));
+        match launch % 10 {
+            1 | 2 => phone.lose_reply(&mut cluster, 0),
+            3 => assert!(backups[launch - 1].sync(&mut cluster, 1).safe),
+            9 => assert!(phone.sync(&mut cluster, 2).safe && phone.requests == 1),
+            _ => {}
+        }
+    }
+    phone.drain(&mut cluster, 0);
+    backups.iter_mut().for_each(|backup| assert!(backup.sync(&mut cluster, 0).safe));
+    let status = phone.device.status();
+    assert_eq!((status.writers, status.forks, cluster.settled_count(2)), (1, 0, total));
+}

@@ -34,7 +34,7 @@ fn upload(
         amount,
     };
     let updates = Updates::pack(&Vec::from_iter(amounts.into_iter().map(update))).encode();
-    Upload { ledger: LedgerId(0), nonce, base: Mark { seq, chain: 0 }, updates }
+    Upload { ledger: LedgerId(0), nonce, base: Mark { seq, chain: 0 }, updates, withdrawn: 0 }
 }
 
 fn sync(uploads: impl IntoIterator<Item = Upload>) -> Request {

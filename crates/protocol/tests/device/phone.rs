@@ -81,7 +81,7 @@ impl Phone {
     }
 
     /// The next request, with its earlier token verified as an edge's shell would.
-    fn request(&mut self, session: &Session) -> Exchange {
+    pub fn request(&mut self, session: &Session) -> Exchange {
         let mut exchange = self.device.request(&mut self.disk, session).unwrap();
         if let Some(saved_under) = &mut exchange.request.saved_under {
             saved_under.caller =

@@ -144,16 +144,55 @@ fn a_write_that_a_later_policy_forbids_is_refused_whole_and_kept_and_holds_up_no
 }
 
 #[test]
-#[should_panic(expected = "a refused write has counted")]
-fn known_issue_a_restored_phone_delivers_a_write_that_was_refused() {
+fn a_restored_phone_neither_delivers_a_write_that_was_refused_nor_calls_it_safe() {
+    for (seat, is_lifted, before) in [(0, true, 0), (0, true, 2), (4, true, 2), (4, false, 2)] {
+        let (mut cluster, mut phone) = (Cluster::new(6), on_side(APP.clone(), 1));
+        cluster.confine();
+        phone.show(1, before);
+        let (write, _, backup) = (phone.show(2, 1), phone.show(3, 1), phone.disk.clone());
+        phone.sync(&mut cluster, seat);
+        assert_eq!(phone.device.stage(write), Stage::Refused);
+        cluster.run(10_000);
+        assert_eq!(phone.sync(&mut cluster, seat).in_doubt, 0);
+        assert_eq!(phone.undelivered().len(), 1, "the application has yet to read it");
+        if is_lifted {
+            cluster.apply(0, APP.clone());
+        }
+        phone.restore(&backup);
+        phone.sync(&mut cluster, seat);
+        assert_eq!(cluster.settled_count(2), 0, "a refused write has counted");
+        assert_eq!([1, 3].map(|it| cluster.settled_count(it)), [before as u64, 1]);
+        assert!(!phone.sync(&mut cluster, seat).safe);
+        assert_eq!((phone.device.stage(write), phone.count(2)), (Stage::InDoubt, 0));
+    }
+}
+
+#[test]
+fn a_write_is_not_called_refused_until_its_stamps_are_used_up() {
     let (mut cluster, mut phone) = (confined_cluster(), on_side(APP.clone(), 1));
-    let (write, backup) = (phone.show(2, 1), phone.disk.clone());
-    phone.sync(&mut cluster, 0);
-    assert_eq!(phone.device.stage(write), Stage::Refused);
+    let (write, mut session) = (phone.show(2, 1), phone.device.begin_sync());
+    phone.exchange(&mut cluster, 0, &mut session);
+    phone.lose_reply(&mut cluster, 0);
+    phone.restart();
+    assert_eq!((phone.device.stage(write), phone.device.status().refused), (Stage::Saved, 0));
+    assert_eq!(phone.undelivered()[0].reason, Holdup::Waiting);
     cluster.apply(0, APP.clone());
-    phone.restore(&backup);
-    phone.sync(&mut cluster, 0);
-    assert_eq!(cluster.settled_count(2), 0, "a refused write has counted");
+    assert_eq!(phone.sync(&mut cluster, 1).refused, 1);
+    assert_eq!((phone.device.stage(write), cluster.settled_count(2)), (Stage::Refused, 0));
+}
+
+#[test]
+fn a_write_is_refused_also_by_an_edge_that_knows_of_no_withdrawal() {
+    let (mut cluster, mut phone) = (confined_cluster(), on_side(APP.clone(), 1));
+    let (write, mut session) = (phone.show(2, 1), phone.device.begin_sync());
+    while session.outcome().is_none() {
+        let exchange = phone.request(&session);
+        let mut request = exchange.request.clone();
+        request.uploads.iter_mut().for_each(|upload| upload.withdrawn = 0);
+        let reply = cluster.sync(0, phone.identity.caller(), &request);
+        phone.device.receive(0, &mut phone.disk, &mut session, &exchange, &reply).unwrap();
+    }
+    assert_eq!(phone.device.stage(write), Stage::Refused);
 }
 
 #[test]

@@ -37,7 +37,7 @@ impl World {
         }));
         let (base, version, downloads, unreflected, check, takes_packs, relay) = Default::default();
         let updates = Updates::pack(&updates).encode();
-        let uploads = vec![Upload { ledger: LedgerId(0), nonce, base, updates }];
+        let uploads = vec![Upload { ledger: LedgerId(0), nonce, base, updates, withdrawn: 0 }];
         let request = SyncRequest {
             sdk: Default::default(),
             version,

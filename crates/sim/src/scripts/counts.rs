@@ -370,7 +370,7 @@ fn a_batch_that_only_a_stand_in_has_counts_though_the_one_before_it_is_lost() ->
         let (ledger, end, updates) = (LedgerId(0), updates.end(base), updates.encode());
         let Phone { device, folder, .. } = &mut world.phones[0];
         let mut request = device.request(&mut folder.disk, &device.begin_download())?.request;
-        request.uploads = vec![Upload { ledger, nonce: 1, base, updates }];
+        request.uploads = vec![Upload { ledger, nonce: 1, base, updates, withdrawn: 0 }];
         let caller = Caller::new("another phone", "phone");
         // Only the second gets through to a stand-in, in between the retries of the first.
         world.network.drops_batches = true;

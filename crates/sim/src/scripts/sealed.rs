@@ -81,7 +81,7 @@ impl World {
         let updates = Updates::pack(&updates).encode();
         let Phone { device, folder, .. } = &mut self.phones[0];
         let request = SyncRequest {
-            uploads: vec![Upload { ledger: LEDGER, nonce, base, updates }],
+            uploads: vec![Upload { ledger: LEDGER, nonce, base, updates, withdrawn: 0 }],
             ..device.request(&mut folder.disk, &device.begin_download())?.request
         };
         let caller = Caller::new("stranger", "phone");

@@ -112,7 +112,13 @@ impl Outbox {
         }
         campaigns.truncate(fitting(&campaigns, run.app.limits));
         delivery.end = run.packer.end(base, &campaigns);
-        Upload { ledger, nonce: writer.nonce, base, updates: run.packer.encode(&campaigns) }
+        Upload {
+            ledger,
+            nonce: writer.nonce,
+            base,
+            updates: run.packer.encode(&campaigns),
+            withdrawn: 0,
+        }
     }
 
     /// Whether the upload in flight is the delivery's last.

@@ -8,10 +8,12 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use driftwood_flow::{App, Limits, RelationId};
 
 use crate::{
-    Caller, Mark, Refusal, Run, SavedUnder, Update, Updates, Upload, VersionId, WriterId,
+    Caller, Mark, Refusal, Run, SavedUnder, Update, Updates, Upload, VersionId, WireError,
+    WriterId,
     batch::{Batch, BatchId},
     cell::Group,
     edge::State,
@@ -28,6 +30,7 @@ pub(super) struct Rights<'a> {
 /// An upload that has been judged.
 pub(super) struct Admitted<'a> {
     /// If some writes are declined, an empty one that only asks how the writer stands at the upload's end.
+    /// If it withdraws some, one that only takes their stamps.
     pub batch: Batch,
     pub updates: Updates,
     /// The writes to leave out, by their places in the writer's sequence.
@@ -58,7 +61,7 @@ impl<'a> Rights<'a> {
     /// Judges `upload`. Finding the writes to decline is slow, so that is done only if `may_sift` agrees.
     pub fn admit(
         &self,
-        Upload { ledger, nonce, base, updates: body }: Upload,
+        Upload { ledger, nonce, base, updates: body, withdrawn }: Upload,
         state: &State,
         may_sift: impl FnOnce() -> Result<(), Refusal>,
     ) -> Result<Admitted<'a>, Refusal> {
@@ -69,6 +72,14 @@ impl<'a> Rights<'a> {
         let (writer, offered) = (WriterId::of_device(self.present.subject(), nonce), updates.len());
         let batch = Batch::stamp(ledger, writer, base, &updates, body);
         let (mut roles, mut declined) = (vec![self.present.role.as_str()], Runs::default());
+        if withdrawn > 0 {
+            let fits = offered == 0 && withdrawn <= base.seq.min(Updates::COUNT_MAX as u64);
+            let after = fits.then(|| base.seq - withdrawn).ok_or(WireError::Malformed)?;
+            // Any subject may give up its own stamps, whatever it may write.
+            let id = (ledger, writer, after, base.seq).into();
+            let batch = Batch::new(id, base.chain, Bytes::new());
+            return Ok(Admitted { batch, updates, declined, offered, roles, nonce, base });
+        }
         if let Err(refusal) = check(self.present, app, &updates) {
             if self.saved_under.is_none() || refusal == Refusal::UnknownCell {
                 return Err(refusal);

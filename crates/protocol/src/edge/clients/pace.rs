@@ -130,6 +130,12 @@ impl Price {
         }
         let standing = state.ledgers.standing(id, false).unwrap_or_default();
         let (applied, is_folded) = (standing.applied.run(), standing.folded.covers(id.run()));
+        if batch.is_note() {
+            // A span, and the mark that says how far the writer is in doubt.
+            let spans = Self { now_ms: BATCH_MS, gap_ms: GAP_MS, growth_ms: 2 * BATCH_MS };
+            let is_new = id.after.max(applied.last) == 0;
+            return Ok(if is_new { spans + Self::WRITER } else { spans });
+        }
         let follows = applied.after <= id.after && id.after <= applied.last;
         let counted = if follows { applied.within(id.run()).len() } else { 0 };
         let price = Self::of_updates(roles, updates, batch.body.len(), counted as usize, state)?;

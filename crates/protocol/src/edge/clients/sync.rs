@@ -27,8 +27,9 @@ use crate::{
 const RELAYED_BYTES_PER_MS: usize = 16;
 
 pub(super) struct OpenSync {
+    /// One for each upload that was taken. Then one for the note of each that withdraws writes.
     pub deliveries: Vec<Delivery>,
-    /// One for each delivery.
+    /// One for each of those uploads.
     prices: Vec<Price>,
     /// How many uploads are [held](super::unjudged) in place of those.
     held: usize,
@@ -113,7 +114,8 @@ impl OpenSync {
             OpenCheck::start(*check, &claimed, caller, pace.debts, state, io)
         });
         // Batches that each stay short of an alarm may reach it together. With no download, more follow.
-        let is_sole = batches.len() == 1 && !request.downloads.is_empty();
+        let is_sole =
+            batches.len() == 1 && !batches[0].0.is_note() && !request.downloads.is_empty();
         let is_sole = is_sole && request.unreflected.is_empty();
         let reflection = if is_sole { Reflection::Published } else { Reflection::SafeCounts };
         let is_published =
@@ -135,8 +137,14 @@ impl OpenSync {
                 state.ledgers.take(&batch, &updates, None, &mut state.tree, io);
             }
         }
+        // A copy of the device must not take withdrawn writes for counted, so their notes go first.
+        let withdrawals = batches.iter().filter(|it| it.0.is_note());
+        let notes = withdrawals.map(|it| (Ledgers::note_up_to(it.0.id), Updates::default()));
+        let notes = Vec::from_iter(notes);
+        let note_count = notes.len();
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, state, io);
-        let deliveries = Vec::from_iter(batches.into_iter().map(start));
+        let mut deliveries = Vec::from_iter(notes.into_iter().chain(batches).map(start));
+        deliveries.rotate_left(note_count);
         let sync = Self {
             deliveries,
             prices,
@@ -283,12 +291,20 @@ impl OpenSync {
         let is_ahead = relay.coverage == Coverage::Lacking;
         let version = &state.amendments.safe_version;
         let is_news = self.version != version.id();
+        let (uploads, notes) = self.deliveries.split_at(self.prices.len() - self.held);
+        let receipt = |upload: &Delivery| {
+            let is_its_own = |it: &&Delivery| it.id == Ledgers::note_up_to(upload.id).id;
+            let mut notes = notes.iter().filter(is_its_own);
+            let receipt = upload.device_receipt(&state.ledgers);
+            let safe = receipt.safe && notes.all(|it| it.receipt(&state.ledgers).safe);
+            Receipt { safe, ..receipt }
+        };
         let mut reply = SyncReply {
-            receipts: (self.deliveries.iter().map(|it| it.device_receipt(&state.ledgers)))
+            receipts: (uploads.iter().map(receipt))
                 .chain(std::iter::repeat_n(Receipt::default(), self.held))
                 .collect(),
             in_doubt: (0..)
-                .zip(&self.deliveries)
+                .zip(uploads)
                 .flat_map(|(upload, delivery)| {
                     let runs = delivery.in_doubt(&state.ledgers);
                     Vec::from_iter(runs.iter().map(|run| InDoubt {

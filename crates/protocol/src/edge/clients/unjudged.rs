@@ -93,7 +93,8 @@ impl Unjudged {
     /// more with them, so this replaces the last that began at the same place.
     pub(super) fn hold(&mut self, it: &Admitted, rights: &Rights, charter: &Charter, io: &mut Io) {
         let id = it.batch.id;
-        if id.run().is_empty() {
+        // A device repeats a withdrawal until it is safe.
+        if id.run().is_empty() || it.batch.is_note() {
             return;
         }
         let subject = rights.present.subject();
@@ -150,7 +151,9 @@ impl Record {
         let (present, saved_under) =
             (present.caller(&subject)?, SavedUnder { caller, ..SavedUnder::default() });
         let rights = Rights::new(&present, Some(&saved_under));
-        let it = rights.admit(Upload { ledger, nonce, base, updates }, state, || Ok(())).ok()?;
+        let it = rights
+            .admit(Upload { ledger, nonce, base, updates, withdrawn: 0 }, state, || Ok(()))
+            .ok()?;
         it.declined.is_empty().then_some((it.batch, it.updates))
     }
 

@@ -140,6 +140,7 @@ impl Wire for Upload {
             nonce: self.nonce,
             base: unless_default(&self.base),
             updates: self.updates.clone(),
+            withdrawn: self.withdrawn,
         }
     }
 
@@ -150,6 +151,7 @@ impl Wire for Upload {
             base: or_default(proto.base)?,
             // A batch outlives its request, and as a slice would keep all of that in memory.
             updates: Bytes::copy_from_slice(&proto.updates),
+            withdrawn: proto.withdrawn,
         })
     }
 }

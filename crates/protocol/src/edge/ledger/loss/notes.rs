@@ -37,9 +37,19 @@ impl Ledgers {
     /// Notes that updates of the writer of `id` are in doubt, up to the place `last`.
     pub(super) fn note_skipped(&mut self, id: BatchId, last: u64, tree: &mut Tree, io: &mut Io) {
         if self.books[&id.ledger].skipped(id.writer) < last {
-            let id = BatchId { writer: id.writer.of_notes(), after: 0, last, digest: None, ..id };
-            let note = Batch::new(id, NOTE_CHAIN, Bytes::new());
-            self.take(&note, &Updates::default(), None, tree, io);
+            self.take(
+                &Self::note_up_to(BatchId { last, ..id }),
+                &Updates::default(),
+                None,
+                tree,
+                io,
+            );
         }
+    }
+
+    /// The note for the updates of a writer, up to the end of `id`.
+    pub(in crate::edge) fn note_up_to(id: BatchId) -> Batch {
+        let id = BatchId { writer: id.writer.of_notes(), after: 0, digest: None, ..id };
+        Batch::new(id, NOTE_CHAIN, Bytes::new())
     }
 }

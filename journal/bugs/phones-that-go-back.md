@@ -1,0 +1,73 @@
+# Phones that go back: restores, images, damage and refusals
+
+**Continues** [what a phone keeps](what-a-phone-keeps.md).
+
+| Bug | Outcome | Test |
+|---|---|---|
+| A restore in place loses safe writes | Fixed | `phone-restored-in-place-loses-safe-writes`, `the_birthmark_outlasts_a_launch_but_not_a_boot_or_a_restore_in_place` |
+| 66, an image of a disk | Fixed on Linux and Android | The same unit test, with made-up boots. No real image was booted |
+| 67, a rollback that the phone cannot see | The loss is reported, and avoided if it syncs first | `forks.rs`: `an_image_is_not_told_safe…`, `an_image_that_syncs_before_it_writes_loses_nothing` |
+| 66 and 67, a running clone, or two rollbacks | Open, and [argued to be forced](#what-no-replica-can-tell) | |
+| 49, damage takes a page | Fixed | `damage_to_one_copy_of_a_write_costs_no_write` |
+| 51, a restored phone delivers a refused write | Fixed, where edges have this release | `a_restored_phone_neither_delivers_a_write_that_was_refused_nor_calls_it_safe` |
+| A set write from a forgotten history, or under an old write-only grant | Open, and argued to be forced | |
+| 55, beyond 256 KB | Open. None of [its five fixes](../carrying-the-basis.md#what-is-still-wrong) is simple, and each case only delays a removal | |
+
+## Evidence of a copy
+
+A restore that takes the witness back must write to it, and that changes its inode's time. So the witness says when it was written, and an open compares the two, with 20 ms of slack.
+To note the time in a second file was rejected: a kill between the two writes would cost a writer, and phones kill often. The finding stays in the witness, since an open rewrites it before anything is committed.
+
+An image of a disk keeps every time, but must be booted. So the boot's id is part of the birthmark. That is at most one mark for each boot in which the game writes. A witness in memory, or a provisional one, cost that already.
+
+## A rollback that leaves no evidence
+
+That is a volume's snapshot within one boot, or a browser's storage. The ledger's hash showed most forks. But a counter's writes are often equal, and then so are the hashes: the phone heard "safe" for a write that was dropped.
+All options but the last were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| Stamp the writes anew once the ledger shows another copy | An image may hold those very writes, and its original may have delivered them. It trades a loss for a double. |
+| Ask before sending, and doubt the stamps that this folder has never sent | A round trip for each return. It is blind without a keeper, and doubts an original whose own backup has delivered first. |
+| The keeper says "I had these already" | A repeated request, or a carrier's second keeper, says the same. |
+| Start each launch at a stamp taken from the clock | It counts a restored phone's writes, with no new mark. But stamps are also counts of updates, in every page, batch and write id. |
+| Salt the hash, and send the salts in the batch | A new encoding, which no edge may be sent until all can read it. |
+| Salt only the hash that a batch declares for its end | Keepers work out the hashes within a batch when a resend overlaps, and would find false forks. |
+| **A random tag on a launch's first write, which ends its batch** | Taken. Keepers take the writer's word for the hash at a batch's end, so it works with edges of `c662031f`. |
+
+It costs a batch for each launch that writes, up to 16 in a request. So only a device that may go back unnoticed does it: not one on Android or iOS, or with its witness on another volume.
+Until it writes, such a device also asks how its writer stands, in a request that it sends anyway.
+
+**Wrong guess.** The tag was at first the low bits of the start's entropy, and the test's entropies differed only in the high ones.
+
+## What no replica can tell
+
+- **A running clone.** With the same random numbers, two twins that each save one write send the bytes of one phone that retries.
+- **The loss in an unseen rollback.** Keepers have a fixed number of bits for a device, so two long lives leave them the same. An image that holds a write of the one, and an image that makes that write anew in the other, send the same bytes.
+- **Two rollbacks.** A restored backup whose original wrote on is told "safe", and the second history above can end in such a backup. To doubt both would keep every such phone's syncs from being safe until its game discards.
+- **A set's forgotten or unreadable history.** The folder is that of a phone which wrote offline before the removal, and that write must lose.
+
+## Damage
+
+The outbox has a second copy in a file of its own, which a salvage takes for strays. The last record is overwritten while its page grows, so the file is as large as the outbox. It is rewritten after a sync that has folded something.
+It needs no fsync, and no room in the database, which is what ended the first attempt. Parity pages were rejected, since one sector holds eight neighbouring pages.
+
+## Refusals
+
+| Option | Why not |
+|---|---|
+| Refuse what any file since the write has forbidden | No state, but a policy that was in force for a minute would cost every offline phone its writes. |
+| Keepers hold the refused stamps apart, and leave them out when they count | Every path that counts, recounts, adopts or exports would have to agree on the order of the two. |
+| The edge uses up the stamps as it refuses | If that reply is lost, the phone cannot tell this from a write that an edge had taken. |
+| **The phone notes the refusal, and then withdraws the stamps** | Taken. |
+
+A withdrawal is the filler of storage version 6, which every release still counts, with the writer's true hash. The earlier entry feared for the later hashes, but a span that lacks its first hash takes the next one's.
+A note goes with it, so a backup is told "in doubt" and not "safe". A note reaches from the writer's start, so the backup also doubts its earlier writes. The original knows its own note by its place.
+
+A refusal is now final on the phone. It used to ask at each sync whether a refused run had been counted after all, which a withdrawal would look like. Refused writes also no longer leave gaps in the marks.
+A discarded *waiting* write is not withdrawn: some edge may well have taken it, and keepers would race.
+
+## The model test
+
+`driftwood/tests/device/life/` plays a phone's life on the real library and real edges. Each write also counts a key of its own. So the end shows which writes counted, and every other tally must be exactly what those give.
+It does not draw damage, partitions between edges or lost edges' disks, nor a second rollback before a safe sync.
