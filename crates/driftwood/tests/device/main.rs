@@ -4,6 +4,7 @@ mod closing;
 mod cluster;
 mod days;
 mod disk;
+mod life;
 mod listening;
 mod network;
 mod packs;
