@@ -66,6 +66,7 @@ A note goes with it, so a backup is told "in doubt" and not "safe". A note reach
 
 A refusal is now final on the phone. It used to ask at each sync whether a refused run had been counted after all, which a withdrawal would look like. Refused writes also no longer leave gaps in the marks.
 A discarded *waiting* write is not withdrawn: some edge may well have taken it, and keepers would race.
+If a copy does deliver the write at one keeper as another takes the withdrawal, the two are no twins, since a filler has no digest. The note has the keepers compare, and take the greater totals. Should that keeper's disk be lost first, its total can hide as many later adds.
 
 ## The model test
 

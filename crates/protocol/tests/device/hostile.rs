@@ -96,6 +96,38 @@ fn a_phone_that_repeats_its_maximum_is_delayed() {
     }
 }
 
+fn withdrawal(nonce: u64, last: u64, withdrawn: u64) -> Upload {
+    Upload { withdrawn, ..upload(nonce, last, "impressions", []) }
+}
+
+#[test]
+fn a_flood_of_withdrawals_is_delayed_and_a_malformed_one_is_refused() {
+    for seat in SEATS {
+        assert!(flood(seat, |n| sync([withdrawal(1, 2 * n + 2, 1)])) < 100, "each leaves a span");
+        assert!(flood(seat, |n| sync([withdrawal(n, 1, 1)])) < 1000, "each leaves a writer");
+    }
+    let mut cluster = Cluster::new(1);
+    let with_updates = Upload { withdrawn: 1, ..upload(1, 5, "impressions", [(7, 1)]) };
+    for upload in [withdrawal(1, 1, 2), withdrawal(1, u64::MAX, u64::MAX), with_updates] {
+        assert!(cluster.try_ask(0, sync([upload])).is_err());
+    }
+}
+
+#[test]
+fn a_write_that_one_keeper_counts_as_another_withdraws_it_counts_once_and_hides_nothing() {
+    let (mut cluster, mut honest) = (Cluster::new(3), Phone::new("honest"));
+    cluster.cut_off.insert(2);
+    cluster.try_ask(2, sync([upload(1, 0, "impressions", [(7, 3)])])).unwrap();
+    cluster.try_ask(0, sync([withdrawal(1, 1, 1)])).unwrap();
+    cluster.cut_off.clear();
+    cluster.run(30_000);
+    cluster.wipe(2);
+    cluster.run(30_000);
+    honest.show(7, 5);
+    honest.drain(&mut cluster, 0);
+    assert_eq!(cluster.settled_count(7), 8);
+}
+
 #[test]
 fn a_flood_of_new_keys_is_delayed() {
     let keys = |n: u64| (0..10_000).map(move |key| (10_000 * n as i64 + key, 1));
