@@ -2,7 +2,7 @@
 
 import { type Answer, type Call, type Connection, Pending, type Settings } from "./calls.js";
 import { type Device as Opened, opener } from "./device.js";
-import { CLOSED, type Failure, invalid } from "./error.js";
+import { CLOSED, DriftwoodError, type Failure, invalid } from "./error.js";
 import { holdLock, type ToPage, type ToWorker } from "./ports.js";
 import type { Schema, Untyped } from "./types.js";
 
@@ -24,7 +24,12 @@ async function connect(settings: Settings): Promise<Connection> {
   if (typeof settings.name !== "string") throw invalid("in a browser a device needs the option `name`");
   if (!isSecureContext) throw invalid("a device needs a page on HTTPS, or on localhost");
   const tab = new Tab(settings);
-  await tab.line().opened;
+  try {
+    await tab.line().opened;
+  } catch (error) {
+    if (!(error instanceof DOMException && error.name === "SecurityError")) throw error;
+    throw new DriftwoodError({ kind: "Storage", message: `this page may not use storage or workers: ${error.message}` });
+  }
   return tab;
 }
 

@@ -48,7 +48,8 @@ export type Synced = { number: number } & ({ report: SyncReport } | { error: Fai
 
 /** Where a device's calls go. They take effect in order. */
 export interface Connection {
-  call(call: Call): Promise<Answer>;
+  /** After `signal` nobody awaits the answer. */
+  call(call: Call, signal?: AbortSignal): Promise<Answer>;
   /** Rises whenever the engine is replaced, which forgets its listeners and its syncs. */
   readonly generation: number;
   readonly version: string;

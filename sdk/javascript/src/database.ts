@@ -41,6 +41,10 @@ export class Database {
       const unlock = await this.#lock();
       this.#onLeave.push(unlock);
       return await this.#refresh();
+    } catch (error) {
+      // A connection can be lost without a word, so the next turn opens another.
+      this.#disconnect();
+      throw error;
     } finally {
       if (this.#isClosed) this.close();
     }
@@ -91,8 +95,13 @@ export class Database {
 
   close(): void {
     this.#isClosed = true;
-    this.#connection?.close();
+    this.#disconnect();
     this.leave();
+  }
+
+  #disconnect(): void {
+    this.#connection?.close();
+    this.#connection = undefined;
   }
 
   async #refresh(): Promise<Reply> {

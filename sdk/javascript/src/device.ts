@@ -207,9 +207,9 @@ export class Device<S extends Schema = Untyped> {
     await this.#call({ setUtcOffset: minutes });
   }
 
-  async #call(call: Call): Promise<Answer> {
+  async #call(call: Call, signal?: AbortSignal): Promise<Answer> {
     if (this.#closed) throw new DriftwoodError(CLOSED);
-    return this.#connection.call(call);
+    return this.#connection.call(call, signal);
   }
 
   async #write(writes: readonly AnyWrite[]): Promise<number> {
@@ -230,7 +230,7 @@ export class Device<S extends Schema = Untyped> {
     let last = await ended;
     for (;;) {
       const answer = await this.#wait(signal, () => {
-        return this.#call({ syncAfter: last?.generation === this.#connection.generation ? last.number : 0 });
+        return this.#call({ syncAfter: last?.generation === this.#connection.generation ? last.number : 0 }, signal);
       });
       if (!answer) return;
       const synced = answer.json as Synced;

@@ -27,13 +27,16 @@ function startAddon(onAnswer: OnAnswer): Engine {
 
 async function connect(settings: Settings): Promise<Connection> {
   const host = new Host(startAddon);
-  const call: Connection["call"] = async (call) => {
+  const call: Connection["call"] = async (call, signal) => {
     // The addon's threads do not keep Node running, but a call that is awaited must.
     const keepAlive = setInterval(() => undefined, 2 ** 30);
+    const letGo = clearInterval.bind(null, keepAlive);
+    signal?.addEventListener("abort", letGo);
     try {
       return await host.call(call);
     } finally {
-      clearInterval(keepAlive);
+      signal?.removeEventListener("abort", letGo);
+      letGo();
     }
   };
   const version = (await call({ open: settings })).json as string;

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { cpSync, readFileSync, rmSync } from "node:fs";
 import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
 import { after, test, type TestContext } from "node:test";
 
 import type { Options } from "driftwood";
@@ -60,7 +61,7 @@ function add(page: Page, campaign: number, times: number): Promise<number[]> {
 async function addForEver(page: Page, campaign: number) {
   await page.evaluate((campaign) => {
     const go = async () => {
-      for (;;) document.body.dataset.saved = `${await phone.add("impressions", [campaign])}`;
+      while (!document.body.dataset.hasEnded) document.body.dataset.saved = `${await phone.add("impressions", [campaign])}`;
     };
     void go();
   }, campaign);
@@ -99,28 +100,38 @@ test("a write that has resolved outlives a kill, and one whose reply was lost co
   await cluster.expectCount(1, found.saved);
 });
 
-test("tabs share a device while the first is closed in mid-write and another is frozen", async () => {
-  const [first, frozen, third] = [await common.tab(site.url), await common.tab(site.url), await common.tab(site.url)];
-  for (const page of [first, frozen, third]) await open(page, options("tabs"));
-  await addForEver(first, 2);
-  await addForEver(frozen, 2);
-  await frozen.evaluate(() => {
-    setTimeout(() => {
-      const request = new XMLHttpRequest();
-      request.open("GET", "/hang", false);
-      request.send();
-    });
+const FATES: Record<string, (page: Page) => Promise<unknown>> = {
+  closed: (page) => page.close(),
+  blocked: (page) =>
+    page.evaluate(() => {
+      setTimeout(() => {
+        document.body.dataset.hasEnded = "yes";
+        const request = new XMLHttpRequest();
+        request.open("GET", "/hang", false);
+        request.send();
+      });
+    }),
+};
+if (NAME === "chromium") {
+  FATES.frozen = async (page) => (await page.createCDPSession()).send("Page.setWebLifecycleState", { state: "frozen" });
+}
+
+for (const [index, [fate, befall]] of Object.entries(FATES).entries()) {
+  test(`a second tab goes on when the first is ${fate} in mid-write`, async () => {
+    const [campaign, settings] = [15 + index, options(fate)];
+    const [first, second] = [await open(await common.tab(site.url), settings), await open(await common.tab(site.url), settings)];
+    const told = await (await addForEver(first, campaign))();
+    await befall(first);
+    // Its last write has been made once the second tab's follow each other.
+    await until(async () => add(second, campaign, 10).then((saved) => saved[9] - saved[0] === 9));
+    await deliver(second);
+    const { saved, safe, writers } = await status(second);
+    assert(saved >= told + 10);
+    assert.deepEqual([safe, writers, await own(second, campaign)], [saved, 1, saved]);
+    await cluster.expectCount(campaign, saved);
+    for (const page of [first, second].filter((it) => !it.isClosed())) await page.close();
   });
-  await first.close();
-  await add(third, 2, 20);
-  await deliver(third);
-  await frozen.close();
-  await deliver(third);
-  const { saved, safe, writers } = await status(third);
-  assert.deepEqual([safe, writers, await own(third, 2)], [saved, 1, saved]);
-  await cluster.expectCount(2, saved);
-  await third.close();
-});
+}
 
 test("pages of two builds, and one without shared workers, write and sync at once", async () => {
   const pages = [
@@ -288,18 +299,15 @@ test("another subject's token, and a newer version's storage, are refused and ch
 test("a page on HTTPS resumes a pack that a cache has cut, and shows the cache no token", async (t) => {
   const tls = { key: readFileSync(join(cluster.folder, "edges/0/key.pem")), cert: readFileSync(join(cluster.folder, "edges/0/cert.pem")) };
   const [secure, asked] = [await serveSite({ tls }), [] as { range?: string; authorization?: string }[]];
+  const CUT_AT = 300_000;
   const origin = { toString: () => `${far.plainUrls[0]}/v1/packs` };
   const cache = await relay(
     origin,
     (answer, response, { headers }) => {
       if (asked.push(headers) > 1) return passWhole(answer, response);
-      // Without this a browser may resume from its own cache, and the device never hears of the cut.
-      response.writeHead(200, { ...answer.headers, "cache-control": "no-store" });
-      let left = 300_000;
-      answer.on("data", (bytes: Buffer) => {
-        if (left > 0) response.write(bytes.subarray(0, left));
-        left -= bytes.length;
-      });
+      // If it were kept, the browser might answer the next request itself.
+      response.writeHead(200, { "access-control-allow-origin": answer.headers["access-control-allow-origin"], "cache-control": "no-store" });
+      void buffer(answer).then((pack) => response.end(pack.subarray(0, CUT_AT)));
     },
     { tls },
   );
@@ -310,7 +318,7 @@ test("a page on HTTPS resumes a pack that a cache has cut, and shows the cache n
   const page = await open(await browser.tab(secure.url), options("secure", { edges: far.urls, token: far.token("secure") }));
   await until(() => page.evaluate(async () => (await phone.sync()).current));
   assert.equal(await page.evaluate(async () => (await phone.rows("ads")).length), 10_000);
-  assert(asked.length > 0 && asked.every((it) => !it.authorization), JSON.stringify(asked));
+  assert(asked[1]?.range === `bytes=${CUT_AT}-` && asked.every((it) => !it.authorization), JSON.stringify(asked));
 
   const stranger = await open(await browser.tab(site.url), options("secure", { edges: far.urls, token: far.token("secure"), patienceMs: 0 }));
   assert.equal(await stranger.evaluate(() => kit.kindOf(phone.sync())), "Unavailable");

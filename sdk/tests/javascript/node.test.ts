@@ -106,7 +106,12 @@ test("a device syncs unasked, and a signal ends a stream that waits", async () =
 test("a program ends when it awaits nothing, though its device is open and syncing", () => {
   const settings = { ...options("brief"), edges: [], syncIntervalMs: 10 };
   const program = `import { Device } from "driftwood";
-    console.log(await (await Device.open(${JSON.stringify(settings)})).add("impressions", [1]));`;
+    const [phone, controller] = [await Device.open(${JSON.stringify(settings)}), new AbortController()];
+    const idle = await Device.open(${JSON.stringify(options("idle"))});
+    const waiting = idle.syncs({ signal: controller.signal }).next();
+    console.log(await phone.add("impressions", [1]));
+    controller.abort();
+    await waiting;`;
   assert.equal(execFileSync("node", ["--input-type=module", "-e", program], { encoding: "utf8", timeout: 60_000 }), "1\n");
 });
 
