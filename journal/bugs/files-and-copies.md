@@ -40,6 +40,7 @@ three stories, three tests of devices and some twenty of the simulator failed. A
 
 Now it holds them (`clients/unjudged.rs`), and so does an edge whose disk has data and whose witness is lost: that may be a snapshot on a new machine. No existing test changed.
 A held upload is never called safe, so to drop one loses nothing that its phone does not have. That keeps the judging coarse: it drops a whole upload for one forbidden write, and for any dropped key that could have signed it.
+We first let an edge stop holding once it heard that it had retired. But that word can come from a command, which carries no SQL file, and a revoked phone's add then counted.
 
 | Not chosen | Why |
 |---|---|

@@ -50,13 +50,10 @@ impl Edge {
         self.state.amendments.is_file_assumed && self.may_lack_rules()
     }
 
-    /// Whether devices' uploads must wait to be judged. One that has heard of its retirement has the
-    /// cluster's charter, and will catch up no further.
+    /// Whether devices' uploads must wait to be judged.
     pub(super) fn holds_uploads(&self) -> bool {
         let State { amendments, unjudged, .. } = &self.state;
-        (amendments.is_file_assumed || unjudged.may_have_old_rules)
-            && self.may_lack_rules()
-            && !self.is_retired()
+        (amendments.is_file_assumed || unjudged.may_have_old_rules) && self.may_lack_rules()
     }
 
     /// Notes that the witness has been lost, and with it the only rules that are sure to be the latest that

@@ -174,7 +174,7 @@ impl Stranded {
     pub fn read(disk: &mut dyn Storage) -> Result<Self, OpenError> {
         let charter = Charter::load(disk)?.ok_or(OpenError::Damaged("charter"))?;
         let vocabulary = charter.versions.vocabulary();
-        let mut batches = [stored_batches(disk)?, unjudged_batches(disk)?].concat();
+        let mut batches = [stored_batches(disk)?, unjudged_batches(&vocabulary, disk)?].concat();
         for ledger in charter.layout.ledgers() {
             let folded = retained_batches(ledger, disk);
             // Only a device's is known to be a whole write, since the log keeps no edits.

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use driftwood_flow::{App, Claims};
-use driftwood_protocol::{Charter, Request, Stranded};
+use driftwood_flow::{App, Claims, TallyOp};
+use driftwood_protocol::{Charter, EdgeId, Request, Response, Stranded};
 
 use crate::{
-    cluster::{APP, Cluster},
+    cluster::{APP, Cluster, id},
     phone::Phone,
 };
 
@@ -86,4 +86,48 @@ fn held_uploads_count_once_however_many_they_are_and_wherever_else_they_go() {
     assert!(phones[0].sync(&mut cluster, 0).safe);
     assert_eq!(cluster.settled_count(1), 400);
     assert!(Stranded::read(&mut cluster.disk(2).clone()).unwrap().stamps.is_empty());
+}
+
+#[test]
+fn an_edge_that_retires_with_held_uploads_hands_over_only_those_that_the_cluster_allows() {
+    let mut cluster = Cluster::new(4);
+    amend(&mut cluster, 0, |it| it.revoked.revoke("thief", 1));
+    wipe_and_cut_off(&mut cluster);
+    for (subject, times) in [("thief", 1), ("ann", 10)] {
+        let mut phone = Phone::new(subject);
+        phone.show(1, times);
+        phone.sync(&mut cluster, 2);
+    }
+    let retired = Charter::from(cluster.edge(0).charter().layout.without(EdgeId(2)).unwrap());
+    let has_handed_over = |cluster: &mut Cluster, seat| {
+        cluster.run(20_000);
+        match cluster.try_ask(seat, Request::Amend(retired.clone().into())) {
+            Ok(Response::Amended(testimony)) => testimony.has_handed_over,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert!([0, 2, 2].into_iter().all(|seat| !has_handed_over(&mut cluster, seat)));
+    cluster.cut_off.clear();
+    assert!(has_handed_over(&mut cluster, 2));
+    cluster.run(10_000);
+    assert_eq!(cluster.edge(0).replica().level(id("impressions"), &1.into()).up, 10);
+}
+
+#[test]
+fn a_held_upload_that_only_a_wrong_file_declares_holds_up_neither_the_right_file_nor_a_rescue() {
+    let clicks =
+        "CREATE TABLE clicks (id BIGINT PRIMARY KEY, n COUNTER); GRANT ALL ON clicks TO phone;";
+    let wrong = Arc::new(App::from_sql(&[APP.source(), clicks].concat()).unwrap());
+    let mut cluster = Cluster::new(3);
+    cluster.cut_off.insert(2);
+    cluster.wipe_with(2, wrong.clone());
+    let (mut ann, mut bob) = (Phone::new("ann"), Phone::built_with(wrong.clone(), "bob", "phone"));
+    ann.show(1, 1);
+    let click = (wrong.find("clicks").unwrap(), 1.into(), TallyOp::Add(1));
+    bob.device.write(&mut bob.disk, [click]).unwrap();
+    [ann, bob].iter_mut().for_each(|phone| _ = phone.sync(&mut cluster, 2));
+    cluster.restart_with(2, APP.clone(), cluster.disk(2).clone());
+    assert_eq!(cluster.edge(2).status(cluster.now_ms).unsafe_batches, 2);
+    assert_eq!(Stranded::read(&mut cluster.disk(2).clone()).unwrap().stamps.len(), 1);
+    assert_eq!(cluster.settled_count(1), 1);
 }

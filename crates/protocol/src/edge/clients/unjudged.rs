@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftwood_flow::Claims;
+use driftwood_flow::{App, Claims};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -131,13 +131,20 @@ impl Unjudged {
     }
 }
 
-/// The held uploads on the disk of an edge that is not running.
-pub(in crate::edge) fn unjudged_batches(disk: &mut dyn Storage) -> Result<Vec<Batch>, OpenError> {
+/// The held uploads on the disk of an edge that is not running, but for those that only an assumed file
+/// could read, which has since given way to `app`.
+pub(in crate::edge) fn unjudged_batches(
+    app: &App,
+    disk: &mut dyn Storage,
+) -> Result<Vec<Batch>, OpenError> {
     let mut batches = Vec::new();
     disk.scan(&prefix(), &mut |_, record| {
         batches.push(stored::decode(record).ok().and_then(Record::into_batch));
     });
-    Option::from_iter(batches).ok_or(OpenError::Damaged("unjudged upload"))
+    let batches: Vec<_> =
+        Option::from_iter(batches).ok_or(OpenError::Damaged("unjudged upload"))?;
+    let is_declared = |it: &Updates| it.cells().groups().iter().all(|it| it.kind(app).is_some());
+    Ok(batches.into_iter().filter(|it| is_declared(&it.1)).map(|it| it.0).collect())
 }
 
 impl Record {
@@ -157,11 +164,11 @@ impl Record {
         it.declined.is_empty().then_some((it.batch, it.updates))
     }
 
-    fn into_batch(self) -> Option<Batch> {
+    fn into_batch(self) -> Option<(Batch, Updates)> {
         let writer = WriterId::of_device(&self.subject, self.nonce);
         let updates = Updates::decode(&self.updates).ok()?;
         let batch = Batch::stamp(self.ledger, writer, self.base, &updates, self.updates);
-        Some(batch.ok()?.with_digest())
+        Some((batch.ok()?.with_digest(), updates))
     }
 }
 
