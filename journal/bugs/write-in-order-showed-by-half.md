@@ -12,5 +12,5 @@ A permit has the form of an empty write, so that an earlier release can store it
 The tests are `write-after-an-add-shows-by-half-while-its-edge-is-dead` and `an_enclosed_edit_shows_without_its_edge_where_its_token_is_reached`.
 
 - **Cost:** such a batch carries up to 64 counts, and each edge that gets it writes and erases one record.
-- **Left:** a token that has only a digest, as that of a list has: `known_issue_a_write_after_a_list_shows_by_half_while_its_edge_is_away`. Nothing is lost.
+- **Left:** a token that has only a digest, as that of a list has: since [ties](../ties.md), its add waits with its edit.
   We did not undo the rule: without it an edit overtakes its token with no fault at all, while this takes a kill within one round trip.

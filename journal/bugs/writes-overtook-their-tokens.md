@@ -24,5 +24,4 @@ An edit whose token has counts takes one more round trip at each hop, and a comp
 
 ## What is left
 
-A later *add* can still show before what its token stands for: `known_issue_an_add_in_order_overtakes_an_edit`. Totals do not say whose they are, so every total that counts it would have to wait for the token, on every link. We have not tried that.
-A device that relays an edit across a partition [brings no counts with it](phone-carried-an-edit-past-its-token.md).
+Adds, and edits that a device relays, still overtook their tokens. [Ties](../ties.md) ended that.

@@ -177,7 +177,8 @@ pub(crate) struct Batch {
     pub chain: u32,
     /// Encoded [`Updates`].
     pub body: Bytes,
-    /// The edits of tables that its writes made too, which must not outlive it, nor it them. Empty for a device's.
+    /// The edits of tables that its writes made too, which must not outlive it, nor it them, and what
+    /// those writes follow. Empty for a device's.
     pub edits: Bytes,
 }
 

@@ -145,6 +145,9 @@ pub(super) async fn read_token(
     }
     let mut token = service.reach(token).await?.unwrap_or_default();
     let also = service.reach(also).await?;
+    if also.as_ref().is_some_and(|also| token.add_up(also)) {
+        service.reach_opened(&token).await?;
+    }
     let scopes = reads.iter().map(|read| service.scope(&caller, &read.relation, &read.key));
     let scopes = scopes.collect::<Result<Vec<_>, _>>()?;
     let app = service.app.clone();
@@ -171,6 +174,11 @@ impl Pinned {
     ) -> Result<Option<ReadToken>, Failure> {
         let Some(text) = token else { return Ok(None) };
         let token = self.keyring.keys().cipher.open_read_token(&text)?;
+        self.reach_opened(&token).await?;
+        Ok(Some(token))
+    }
+
+    async fn reach_opened(&mut self, token: &ReadToken) -> Result<(), Failure> {
         let reach = || self.inbox.request(Request::Reach(token.clone()));
         // A failed commit ends every open request, but the core that is opened next serves reads.
         match reach().await {
@@ -179,7 +187,7 @@ impl Pinned {
         };
         self.check_token()?;
         *self = self.refreshed();
-        Ok(Some(token))
+        Ok(())
     }
 
     pub(super) fn scope(

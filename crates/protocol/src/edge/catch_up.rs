@@ -125,6 +125,11 @@ impl CatchUp {
         self.requested.contains(&peer) || self.peers.get(&peer).is_some_and(|it| it.open.is_some())
     }
 
+    /// Whether `peer` has answered so lately that it is not asked again yet.
+    pub fn is_resting(&self, peer: EdgeId, now: Millis) -> bool {
+        self.peers.get(&peer).is_some_and(|it| now < it.rests_until)
+    }
+
     /// As [`Self::request`], for edits that it does not give one by one.
     pub fn request_edits(&mut self, edge: EdgeId) {
         let peer = self.peers.entry(edge).or_default();
@@ -485,7 +490,7 @@ impl CatchUp {
         }
         self.paging.take_if(|it| *it == from);
         let is_void = answer.ledgers.iter().any(|it| state.ledgers.must_ask_again(from, it));
-        let needs_totals = !answer.after_counts.is_empty();
+        let needs_totals = answer.needs_totals();
         let has_edits =
             !(is_void && needs_totals) && state.edits.on_missing(from, &answer.edits, io)?;
         if is_void || !has_edits {
@@ -504,6 +509,7 @@ impl CatchUp {
         // A bound may hide this side's adds, so it goes only where it is needed.
         let skips_bounds = peer.is_asked_for_edits
             && answer.after_bounds.is_empty()
+            && !io.links.ties.need_bounds(&answer.ties)
             && !answer.bounds.totals.is_empty();
         if !skips_bounds {
             state.own_adds.hear(&answer.bounds, &mut state.ledgers, &mut state.tree, io);
@@ -536,6 +542,7 @@ impl CatchUp {
             self.requested.insert(from);
             return Ok(());
         }
+        io.links.ties.take(&answer.ties, io.disk);
         state.quorum.adopt_notes(&answer.lasting_notes, io.disk);
         if answer.is_caught_up && !skips_bounds {
             state.quorum.vouch_for(from, io.disk);
@@ -622,7 +629,10 @@ pub(super) fn answer(
     if REPLIES.into_iter().any(|topic| io.links.is_sending(from, topic)) {
         return None;
     }
-    let Portion { page, last } = state.edits.missing(&ask.edits, io);
+    let ties = io.links.ties.unconfirmed_by(from);
+    // An edge that is catching up shows nothing, so its edits may come ahead of their totals.
+    let is_tied = !ties.is_empty() && !ask.is_catching_up;
+    let Portion { page, last } = state.edits.missing(&ask.edits, is_tied, io);
     if let Some(page) = page {
         let page = Message::Page { nonce: ask.nonce, page, has_answer: last.is_some() };
         state.ledgers.send_edits(from, page, io);
@@ -648,6 +658,7 @@ pub(super) fn answer(
         edits,
         after_bounds: state.edits.after_bounds.among(&after_counts),
         after_counts,
+        ties: ties.into(),
         totals: Vec::new(),
         bounds: Bounds::default(),
         roll_call: state.roll_call.stage(),

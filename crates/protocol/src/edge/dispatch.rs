@@ -1,6 +1,7 @@
 //! A message from another edge: whether to believe it, and which part of the edge takes it.
 
 use bytes::Bytes;
+use driftwood_lattice::Lattice;
 
 use super::{
     Edge, Io, Millis, State, catch_up, clients,
@@ -43,7 +44,7 @@ impl Edge {
                 Err(WireError::Malformed)
             }
         });
-        if handled.and(self.commit_enclosed_edits(now, disk)).is_err() {
+        if handled.is_err() {
             *self.counts.events.entry("messages_malformed").or_default() += 1;
         }
     }
@@ -59,24 +60,13 @@ impl Edge {
         Ok(envelope)
     }
 
-    /// Commits the edits of the batches that a message has brought, in the transaction that stores those.
-    fn commit_enclosed_edits(
-        &mut self,
-        now: Millis,
-        disk: &mut dyn Storage,
-    ) -> Result<(), WireError> {
-        let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
-        let enclosed = self.state.ledgers.take_enclosed_edits();
-        enclosed.iter().try_for_each(|edits| self.state.edits.commit_enclosed(edits, io))
-    }
-
     /// Tells it that the message which comes next has waited this long in its shell.
     pub fn note_delay(&mut self, now: Millis, waited_ms: Millis) {
         self.lag.note_delay(waited_ms, now);
         self.links.note_delay(waited_ms, now);
     }
 
-    fn dispatch(
+    pub(super) fn dispatch(
         &mut self,
         now: Millis,
         disk: &mut dyn Storage,
@@ -122,6 +112,14 @@ impl Edge {
             self.confirm_version(disk);
         }
         let is_understood = self.understands(&envelope);
+        if is_understood
+            && !self.links.ties.own().covers(&envelope.ties.named)
+            && envelope.message.shows_writes()
+        {
+            *self.counts.events.entry("messages_put_off").or_default() += 1;
+            self.put_off.keep(from, envelope, now);
+            return Ok(());
+        }
         let Envelope { era, mut message, resting, .. } = envelope;
         // What an earlier run had may have gone with its disk. And a retired edge takes no batch.
         if resting.as_ref().is_some_and(|it| it.run != self.links.run() || self.is_retired()) {

@@ -1,12 +1,11 @@
-//! How much of its earlier disk incarnations an edge's disk is known to hold.
+//! How much of its earlier runs an edge's disk is known to hold.
 //!
-//! A [read token](super::clients::reach) may stand for all that one edge showed. After a power cut that
-//! edge begins a new disk incarnation, since it cannot tell that its disk is the latest. But the
-//! token can: each commit that changes what reads see has a *revision*, which is stored in that
-//! commit. A disk with the token's disk incarnation and at least its revision has all that the
-//! token stands for.
+//! A [read token](super::clients::reach) may stand for all that one edge showed. After a start that
+//! edge cannot tell that its disk is the latest: even its witness may have been restored. But the
+//! token can. Each commit that changes what reads see has a *revision*, which names its run and is stored
+//! in that commit. A disk with the token's run and at least its revision has all that the token stands for.
 //!
-//! Cost: a small record in each such commit, and 17 bytes for each earlier disk incarnation.
+//! Cost: a small record in each such commit, and 17 bytes for each earlier run that made one.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,12 +14,13 @@ use crate::{OpenError, Storage, storage::Space, stored};
 /// How many forebears an edge tells a peer that has not asked for all.
 const RECENT_MAX: usize = 16;
 
-/// The last revision of each disk incarnation that has run on a disk, the latest last.
+/// The last revision of each run that has changed a disk, the latest last.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Forebears(pub Vec<Revision>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Revision {
+    /// The run. In release `c662031f`, all the runs of one disk incarnation share this.
     pub disk_incarnation: u64,
     #[serde(with = "postcard::fixint::le")]
     pub number: u64,
@@ -35,7 +35,7 @@ pub(super) struct Extent {
 
 pub(super) struct IncarnationHistory {
     forebears: Forebears,
-    own: Revision,
+    run: u64,
     saved: Extent,
 }
 
@@ -54,37 +54,47 @@ impl Forebears {
 }
 
 impl IncarnationHistory {
-    pub fn open(disk_incarnation: u64, disk: &mut dyn Storage) -> Result<Self, OpenError> {
-        let fresh = Revision { disk_incarnation, number: 0 };
+    pub fn open(run: u64, disk: &mut dyn Storage) -> Result<Self, OpenError> {
         let stored: Option<Revision> = load(OWN, disk)?;
         // No edge makes so many commits, and such a number would cover every token.
         if stored.is_some_and(|it| it.number > u64::MAX / 2) {
             return Err(OpenError::Damaged("revision"));
         }
-        let mut forebears: Forebears = load(FOREBEARS, disk)?.unwrap_or_default();
-        let own = stored.filter(|it| it.disk_incarnation == disk_incarnation).unwrap_or(fresh);
-        if stored != Some(own) {
-            forebears.0.extend(stored);
-            disk.put(&Space::Edge.key(&[FOREBEARS]), &stored::encode(&forebears));
+        let own = stored.unwrap_or(Revision { disk_incarnation: run, number: 0 });
+        if stored.is_none() {
             disk.put(&Space::Edge.key(&[OWN]), &stored::encode(&own));
         }
-        Ok(Self { forebears, own, saved: Extent::default() })
+        let mut forebears: Forebears = load(FOREBEARS, disk)?.unwrap_or_default();
+        forebears.0.push(own);
+        Ok(Self { forebears, run, saved: Extent::default() })
     }
 
+    /// They end with the revision of the last commit.
     pub fn forebears(&self) -> &Forebears {
         &self.forebears
     }
 
     /// The revision of the commit that holds `extent`: the last, or else the one that is open.
     pub fn revision(&self, extent: Extent) -> Revision {
-        Revision { number: self.own.number + u64::from(extent != self.saved), ..self.own }
+        match *self.forebears.0.last().expect("it has its own") {
+            last if extent == self.saved => last,
+            last if last.disk_incarnation == self.run => {
+                Revision { number: last.number + 1, ..last }
+            }
+            _ => Revision { disk_incarnation: self.run, number: 1 },
+        }
     }
 
     /// Must end each transaction.
     pub fn save(&mut self, extent: Extent, disk: &mut dyn Storage) {
         if extent != self.saved {
-            (self.own, self.saved) = (self.revision(extent), extent);
-            disk.put(&Space::Edge.key(&[OWN]), &stored::encode(&self.own));
+            let own = self.revision(extent);
+            if self.forebears.0.pop_if(|last| last.disk_incarnation == self.run).is_none() {
+                disk.put(&Space::Edge.key(&[FOREBEARS]), &stored::encode(&self.forebears));
+            }
+            self.forebears.0.push(own);
+            self.saved = extent;
+            disk.put(&Space::Edge.key(&[OWN]), &stored::encode(&own));
         }
     }
 

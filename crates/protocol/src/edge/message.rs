@@ -18,7 +18,7 @@ use super::{
         FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position, Summary,
         SummaryAsk, SummaryPage,
     },
-    links::{Places, Session, Silent},
+    links::{Places, Session, Silent, TieNews},
     outage::Progress,
     own_adds::Bounds,
     quorum::{Absences, LastingNote},
@@ -43,6 +43,7 @@ pub(super) struct Envelope {
     pub message: Message,
     pub places: Places,
     pub resting: Option<Resting>,
+    pub ties: TieNews,
 }
 
 /// Says that a message's totals count batches which are not known to be on three disks, but are on the receiver's.
@@ -266,6 +267,8 @@ pub(super) struct Answer {
     pub after_counts: DotSet,
     /// Those of them that must not show without the `bounds` either.
     pub after_bounds: DotSet,
+    /// The sender's [ties](super::links::Ties) that the asker has not confirmed.
+    pub ties: Box<DotSet>,
     pub totals: Vec<(Node, Entries)>,
     /// What the sender's reads see beyond those.
     pub bounds: Bounds,
@@ -400,6 +403,16 @@ impl Message {
                 | Self::SpoolPage(_)
                 | Self::TotalsKept(_)
         )
+    }
+
+    /// Whether it has totals or edits that its receiver would show, and not all that the sender shows.
+    pub fn shows_writes(&self) -> bool {
+        match self {
+            Self::Have(_, holdings) => holdings.iter().any(Holding::answers_inquiry),
+            Self::Edits { .. } | Self::Report(_) | Self::Totals(_) | Self::Levels { .. } => true,
+            Self::Counted(..) | Self::KeepTotals(..) | Self::KeepBounds(..) => true,
+            _ => matches!(self, Self::Lookup(LookupMessage::Answer { .. })),
+        }
     }
 
     /// Whether it is only ever sent for a client that waits.

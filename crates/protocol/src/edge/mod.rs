@@ -27,6 +27,7 @@ mod message;
 mod outage;
 mod outdated;
 mod own_adds;
+mod put_off;
 mod quorum;
 mod read_token;
 mod repair;
@@ -40,6 +41,7 @@ mod tree;
 mod tuning;
 mod turn;
 mod views;
+mod waiting;
 mod wire;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -62,10 +64,11 @@ use lag::Lag;
 use ledger::Ledgers;
 pub(crate) use ledger::parse_batch_key;
 pub use ledger::{CellInDoubt, Doubts, StoredForm, StoredRun, stored_runs};
-use links::{Links, Neighbours, Silences};
+use links::{Links, Neighbours, Silences, Ties};
 use message::Message;
 pub use outage::Outage;
 use own_adds::OwnAdds;
+use put_off::PutOff;
 use quorum::Quorum;
 pub use read_token::ReadToken;
 pub use repair::RepairWait;
@@ -79,6 +82,7 @@ pub(crate) use tree::{Entries, Node};
 use tree::{Reports, Tree};
 pub use tuning::Tuning;
 use views::Views;
+use waiting::Waiting;
 
 use crate::{Cell, Charter, EdgeId, OpenError, Refusal, RelayKeys, Start, Storage, cell::mix};
 
@@ -101,6 +105,8 @@ pub struct Edge {
     reports: Reports,
     catch_up: CatchUp,
     early: Early,
+    put_off: PutOff,
+    waiting: Waiting,
     lag: Lag,
     currency: Currency,
     outage: Outage,
@@ -184,6 +190,7 @@ impl Edge {
             (mix(start.entropy as u64, (start.entropy >> 64) as u64), start.entropy as u64);
         let (mut links, mut counts) =
             (Links::new(run, stored.era(), tuning.piece_bytes), Counts::default());
+        links.ties = Ties::open(disk)?;
         let vocabulary = Arc::new(stored.versions.vocabulary());
         let is_alone = layout.is_alone(id) && !identity.catching_up;
         let mut edits = Edits::open(&amendments, &vocabulary, run, is_alone, tuning, disk)?;
@@ -196,7 +203,7 @@ impl Edge {
         ledgers.honour(&stored.seals, &mut tree, io);
         let roll_call = RollCall::open(&identity, &stored, io.disk)?;
         let quorum = Quorum::open(vouched, &neighbours, io.disk)?;
-        let incarnation_history = IncarnationHistory::open(identity.disk_incarnation(), io.disk)?;
+        let incarnation_history = IncarnationHistory::open(run, io.disk)?;
         let (own_adds, mut views) = (OwnAdds::default(), Views::new(tuning, now));
         views.step(&mut edits, &mut ledgers, &mut tree, now);
         let mut state = State {
@@ -224,6 +231,8 @@ impl Edge {
             reports: Reports::default(),
             catch_up: CatchUp::default(),
             early: Early::default(),
+            put_off: PutOff::default(),
+            waiting: Waiting::default(),
             lag: Lag::new(now),
             currency: Currency::default(),
             outage: Outage::default(),
@@ -421,7 +430,8 @@ impl Edge {
     }
 
     /// One token that stands for two, both of which this edge has [`reached`](Request::Reach).
-    pub fn join_read_tokens(&mut self, first: ReadToken, second: &ReadToken) -> ReadToken {
+    pub fn join_read_tokens(&mut self, mut first: ReadToken, second: &ReadToken) -> ReadToken {
+        first.add_up(second);
         let is_listed = second.totals.is_none() && second.more.batch.is_none();
         let cells = is_listed.then(|| Vec::from_iter(second.levels.keys().cloned()));
         clients::reach::extend(

@@ -63,9 +63,15 @@ impl Outdated {
 }
 
 impl Answer {
-    /// Edits that follow counts may not come without the totals, nor batches without the edits.
+    /// Whether its edits may not come without its totals. An asker that is catching up shows neither yet.
+    pub fn needs_totals(&self) -> bool {
+        let is_catching_up = self.disk_incarnations.is_some();
+        !self.after_counts.is_empty() || !self.ties.is_empty() && !is_catching_up
+    }
+
+    /// Nor may batches come without the edits.
     fn outlives_a_layout(&self) -> bool {
-        self.after_counts.is_empty()
+        !self.needs_totals()
     }
 
     /// The size of what [`Self::take_lasting`] takes.

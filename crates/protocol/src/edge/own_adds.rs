@@ -23,7 +23,7 @@ use super::{
     ledger::Ledgers,
     tree::{ClosedSlots, Entries, Node, Scope, Slot, Tree},
 };
-use crate::{Epoch, LedgerId, Storage, Updates, batch::BatchId};
+use crate::{Cell, Epoch, LedgerId, Storage, Updates, batch::BatchId};
 
 /// A stamp with more prior totals than this, which is 512 KB, has only those of the root.
 const PRIORS_MAX: usize = 1 << 16;
@@ -86,6 +86,15 @@ struct UnsafeLevels {
 impl OwnAdd {
     pub fn forget(&mut self, closed: &ClosedSlots) {
         closed.redirect(&mut self.slots);
+    }
+
+    /// What it adds to each cell of its `updates` that is a sum.
+    pub fn sums(&self, updates: &Updates, tree: &Tree) -> Vec<(Cell, u64)> {
+        let amounts = updates.cells().iter().zip(self.amounts.iter().copied()).zip(&self.slots);
+        amounts
+            .filter(|&(_, &slot)| tree.cells.combine(slot) == Combine::Sum)
+            .map(|it| it.0)
+            .collect()
     }
 
     /// The level that it gives to each of its cells that merge by max.

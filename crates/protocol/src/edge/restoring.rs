@@ -13,8 +13,8 @@ use driftwood_lattice::Lattice;
 
 use super::{
     clients::unjudged_batches,
-    edits::{MergedTables, batches_of_edits},
-    ledger::{count_stored, retained_batches, store_if_new, stored_batches},
+    edits::{Enclosure, MergedTables, batches_of_edits},
+    ledger::{count_stored, retained_batches, store_restored, stored_batches},
     spool::await_take_over,
     tree::{Cells, Entries, Node, Shape, Tree},
     tuning::Tuning,
@@ -111,7 +111,7 @@ impl Salvage {
     /// A carrier's may be safe writes that never reached a keeper. Marks keep them from counting twice.
     pub fn add_batches(&self, ledger: LedgerId, disk: &mut dyn Storage) {
         let batches = self.batches.values().filter(|batch| batch.id.ledger == ledger);
-        batches.for_each(|batch| store_if_new(batch, disk));
+        batches.for_each(|batch| store_restored(batch, !self.tables.have_edits_of(batch), disk));
     }
 
     /// Has a prepared disk wait for an operator to name the export's destination. No snapshot can tell
@@ -181,7 +181,7 @@ impl Stranded {
             batches.extend(folded.into_iter().filter(|batch| batch.id.digest.is_some()));
         }
         let (with_edits, batches): (Vec<_>, _) =
-            batches.into_iter().partition(|batch| !batch.edits.is_empty());
+            batches.into_iter().partition(Enclosure::has_edits);
         let stamp = |batch: Batch| {
             let updates = batch.updates().ok()?;
             let tallies = updates.cells().groups().iter().map(|it| vocabulary.get(it.tally));

@@ -29,6 +29,7 @@ impl Edge {
         }
         let turn = &mut Turn { now, disk, is_new_round: self.hello_at <= now };
 
+        self.take_up_tied_writes(turn);
         self.keep_membership(turn);
         // Asked before the round merges what peers have reported, which the views do not show yet.
         let has_missed_writes = self.is_behind();
@@ -79,6 +80,15 @@ impl Edge {
         self.lag.is_running_late(now) && self.lacks_old_writes(now)
     }
 
+    /// Counts the batches, and takes the messages, that have waited for what their writes follow.
+    fn take_up_tied_writes(&mut self, turn: &mut Turn) {
+        let is_new_round = turn.is_new_round;
+        let io = &mut turn.io(&mut self.links, &mut self.counts);
+        self.waiting.poll(is_new_round, &mut self.state, io);
+        io.links.ties.take_owed_word().into_iter().for_each(|peer| io.tell_ties(peer));
+        self.take_up_put_off(turn.now, turn.disk);
+    }
+
     /// Greets its neighbours, and acts on what it knows of its own place in the cluster.
     fn keep_membership(&mut self, &mut Turn { now, ref mut disk, is_new_round }: &mut Turn) {
         if is_new_round {
@@ -116,7 +126,6 @@ impl Edge {
         if !turn.is_new_round {
             return;
         }
-        let is_retired = self.is_retired();
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let State { ledgers, tree, own_adds, views, edits, .. } = &mut self.state;
         tree.settle(io.disk);
@@ -126,9 +135,6 @@ impl Edge {
         edits.news.on_round();
         edits.safe.on_round();
         views.on_round();
-        if !is_retired && edits.show_permitted(tree, io) {
-            views.refresh();
-        }
         ledgers.merge_lone(|it| self.identity.writes_as(it), tree, io);
     }
 
@@ -205,6 +211,7 @@ impl Edge {
         ledgers.poll(catching_up, tree, io);
         if fetches {
             edits.fetch(io);
+            self.put_off.ask(&mut self.catch_up, io);
         }
         edits.poll(&self.neighbours, io);
         ledgers.end_recovery_logs(roll_call, io);
@@ -304,6 +311,7 @@ impl Edge {
             || self.state.unjudged.is_due()
             || self.catch_up.has_deadlines()
             || edits.has_deadlines()
+            || !self.is_retired() && self.put_off.has_deadlines()
             || ledgers.has_deadlines()
             || !self.is_retired() && roll_call.has_deadlines();
         let timers = [

@@ -6,7 +6,13 @@ use crate::{OpenError, Storage};
 type Step = fn(&mut dyn Storage) -> Result<(), OpenError>;
 
 /// In the order in which they run.
-pub(super) const STEPS: &[Step] = &[uncopied_set_lengths, super::lost_totals::migrate];
+pub(super) const STEPS: &[Step] = &[uncopied_set_lengths, permits, super::lost_totals::migrate];
+
+/// A permit is now read from its batch. An edit that had one stored shows when its edge or a roll call brings it.
+fn permits(disk: &mut dyn Storage) -> Result<(), OpenError> {
+    disk.delete_prefix(&crate::storage::Space::Edge.key(&[b"permits"]));
+    Ok(())
+}
 
 /// A download from before `c662031f` has the only copy of its sets' lengths, and may be in any earlier
 /// folder. Copying them takes room, which a migration must not, so the device is only told to.

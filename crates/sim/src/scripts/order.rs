@@ -1,7 +1,8 @@
 //! No edge shows a write without what the token of its commit stands for.
 
 use anyhow::ensure;
-use driftwood_protocol::ReadToken;
+use driftwood_lattice::Lane;
+use driftwood_protocol::{Cell, LedgerId, ReadToken};
 
 use super::{
     slow::operator,
@@ -9,6 +10,8 @@ use super::{
     uneven_splits::with_a_bound_at_a,
     *,
 };
+
+const D: EdgeId = EdgeId(3);
 
 impl World {
     /// Answers as soon as the edge does, so that nothing has had time to spread.
@@ -24,15 +27,18 @@ impl World {
     }
 
     fn shows(&self, edge: EdgeId, write: &Write) -> bool {
-        let replica = self.core(edge).replica();
-        match write {
-            Write::Tally(tally, key, _) => replica.level(*tally, key).up > 0,
-            Write::Table(Edit::Insert { table, row }) => {
-                let key = driftwood_flow::Key::new([row[0].clone()]);
-                replica.catalog().table(*table).get(&key).next().is_some()
-            }
-            Write::Table(_) => unreachable!("these scripts only insert"),
+        has(self.core(edge).replica(), write)
+    }
+}
+
+fn has(replica: &driftwood_flow::Replica, write: &Write) -> bool {
+    match write {
+        Write::Tally(tally, key, _) => replica.level(*tally, key).up > 0,
+        Write::Table(Edit::Insert { table, row }) => {
+            let key = driftwood_flow::Key::new([row[0].clone()]);
+            replica.catalog().table(*table).get(&key).next().is_some()
         }
+        Write::Table(_) => unreachable!("these scripts only insert"),
     }
 }
 
@@ -105,34 +111,187 @@ fn an_enclosed_edit_shows_without_its_edge_where_its_token_is_reached() -> Resul
         world.kill(B);
         world.run_for(10_000)?;
         for edge in [B, C] {
-            assert!(world.shows(edge, &add(1)));
-            assert_eq!([add(0), note(1)].map(|it| world.shows(edge, &it)), [has_count_spread; 2]);
+            let shown = [add(0), note(1), add(1)].map(|it| world.shows(edge, &it));
+            assert_eq!(shown, [has_count_spread; 3]);
         }
     }
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "shows the add without the edit")]
-fn known_issue_a_write_after_a_list_shows_by_half_while_its_edge_is_away() {
-    let mut world = settled(3).unwrap();
-    world.save(A, vec![add(0)]).unwrap();
-    world.run_for(5000).unwrap();
-    let token = world.token_of_a_read(A).unwrap();
-    let stamp = world.prepare(A, vec![note(1), add(1)]).unwrap();
+fn a_write_after_a_list_shows_whole_or_not_at_all_while_its_edge_is_away() -> Result<()> {
+    let mut world = settled(3)?;
+    world.save(A, vec![add(0)])?;
+    world.run_for(5000)?;
+    let token = world.token_of_a_read(A)?;
+    let stamp = world.prepare(A, vec![note(1), add(1)])?;
+    let deaf = [(B, A), (C, A)];
+    world.network.cut(&deaf);
+    world.token_of_a_commit(A, stamp.after(&token))?;
+    let routes = world.isolate(A);
+    world.run_for(10_000)?;
+    assert_eq!(world.shows(B, &note(1)), world.shows(B, &add(1)), "B shows half of the write");
+    world.network.mend(&[&routes[..], &deaf].concat());
+    world.run_for(5000)?;
+    ensure!(world.shows(B, &note(1)) && world.shows(B, &add(1)), "the write has not come");
+    Ok(())
+}
+
+#[test]
+fn an_add_in_order_overtakes_no_edit() -> Result<()> {
+    watch_in_order(note(0), vec![add(1)])
+}
+
+/// Three edges on one side commit `later` with the token of `earlier`, at an edge that does not keep its ledger.
+/// That ledger's keepers are beyond a split, and hear only batches until it has healed.
+fn watch_at_other_keepers(earlier: Write, later: Vec<Write>, is_after_list: bool) -> Result<()> {
+    let (mut world, far) = (settled(9)?, [3, 4, 5].map(EdgeId));
+    let stamp = world.prepare(far[0], later.clone())?;
+    let routes = world.cut_off(&far);
+    let write = Request::Write(operator(), vec![earlier.clone()], Durability::Safe);
+    let Response::Written(_, mut token) = world.ask_promptly(write)? else { bail!("no token") };
+    if is_after_list {
+        token = world.token_of_a_read(A)?;
+    }
+    world.network.mend(&routes);
+    let commit = Request::Commit(stamp.after(&token), Durability::Safe);
+    world.call(A, commit, Call::Operator(Job::Write(Vec::new())));
+    let edges = Vec::from_iter(world.layout.edges());
+    for _ in 0..5000 {
+        world.run_for(1)?;
+        for &edge in &edges {
+            let parts = Vec::from_iter(later.iter().map(|it| world.shows(edge, it)));
+            ensure!(parts.iter().all(|&it| it == parts[0]), "edge {edge} shows half of a write");
+            ensure!(
+                !parts[0] || world.shows(edge, &earlier),
+                "edge {edge} shows the later write alone"
+            );
+        }
+    }
+    ensure!(edges.iter().all(|&it| world.shows(it, &later[0])), "the later write has not spread");
+    Ok(())
+}
+
+#[test]
+fn a_write_for_another_ledger_overtakes_nothing() -> Result<()> {
+    for (earlier, is_after_list) in [(add(0), false), (add(0), true), (note(0), false)] {
+        watch_at_other_keepers(earlier.clone(), vec![add(1)], is_after_list)?;
+        watch_at_other_keepers(earlier, vec![add(1), note(1)], is_after_list)?;
+    }
+    Ok(())
+}
+
+/// A commits an add after a token that only it has reached. The other keepers have the batch, and do not reach A.
+fn with_a_waiting_batch() -> Result<(World, Vec<(EdgeId, EdgeId)>)> {
+    let mut world = settled(6)?;
+    let deaf = Vec::from_iter((1..6).map(|it| (EdgeId(it), A)));
+    world.network.cut(&deaf);
+    let write = Request::Write(operator(), vec![note(0)], Durability::Saved);
+    let Response::Written(_, token) = world.ask_promptly(write)? else { bail!("no token") };
+    let stamp = world.prepare(A, vec![add(1)])?;
+    world.token_of_a_commit(A, stamp.after(&token))?;
+    world.run_for(100)?;
+    ensure!(world.status(B).ledgers[0].unfolded_batches == 1, "the script has gone astray");
+    Ok((world, deaf))
+}
+
+#[test]
+fn a_batch_that_waits_for_its_edge_holds_up_no_other_count() -> Result<()> {
+    let (mut world, deaf) = with_a_waiting_batch()?;
+    world.run_for(5000)?;
+    world.kill(B);
+    world.run_for(10_000)?;
+    world.save(B, vec![add(2)])?;
+    world.run_for(3000)?;
+    for edge in (1..6).map(EdgeId) {
+        assert_eq!([add(1), add(2)].map(|it| world.shows(edge, &it)), [false, true], "at {edge}");
+    }
+    world.network.mend(&deaf);
+    world.run_for(10_000)?;
+    ensure!(world.seats().all(|it| world.shows(it, &note(0)) && world.shows(it, &add(1))));
+    assert_eq!(world.status(B).ledgers[0].unfolded_batches, 0);
+    Ok(())
+}
+
+#[test]
+fn a_batch_counts_once_what_it_follows_is_known_to_be_lost() -> Result<()> {
+    let (mut world, deaf) = with_a_waiting_batch()?;
+    world.wipe(A);
+    world.network.mend(&deaf);
+    world.run_for(30_000)?;
+    for edge in world.seats() {
+        assert_eq!([note(0), add(1)].map(|it| world.shows(edge, &it)), [false, true], "at {edge}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_batch_counts_where_it_waits_once_a_mate_has_counted_another_commit_of_its_stamp() -> Result<()>
+{
+    let mut world = settled(3)?;
     world.network.cut(&[(B, A), (C, A)]);
-    world.token_of_a_commit(A, stamp.after(&token)).unwrap();
+    let (earlier, stamp) = (world.prepare(A, vec![note(0)])?, world.prepare(A, vec![add(1)])?);
+    let token = world.token_of_a_commit(A, earlier)?;
+    world.token_of_a_commit(A, stamp.clone().after(&token))?;
+    world.run_for(100)?;
     world.isolate(A);
-    world.run_for(10_000).unwrap();
-    assert_eq!(
-        world.shows(B, &note(1)),
-        world.shows(B, &add(1)),
-        "B shows the add without the edit"
-    );
+    world.token_of_a_commit(B, stamp)?;
+    world.run_for(10_000)?;
+    let cell = Cell { tally: relation("impressions"), lane: Lane::Up, key: 101.into() };
+    assert_eq!(world.core(C).counted(LedgerId(0), &cell), Some(1));
+    Ok(())
+}
+
+#[test]
+fn an_add_in_order_is_safe_only_with_what_it_follows() -> Result<()> {
+    let mut world = settled(3)?;
+    let routes = world.isolate(A);
+    let write = Request::Write(operator(), vec![note(0)], Durability::Saved);
+    let Response::Written(_, token) = world.ask_promptly(write)? else { bail!("no token") };
+    let stamp = world.prepare(A, vec![add(1)])?;
+    world.network.mend(&routes);
+    let commit = Request::Commit(stamp.after(&token), Durability::Safe);
+    ensure!(matches!(world.ask_promptly(commit)?, Response::Written(Durability::Safe, _)));
+    world.wipe(A);
+    world.run_for(20_000)?;
+    ensure!(world.seats().all(|it| world.shows(it, &note(0)) && world.shows(it, &add(1))));
+    Ok(())
+}
+
+#[test]
+fn devices_get_no_edit_without_an_earlier_one_that_was_committed_at_two_edges() -> Result<()> {
+    let mut world = settled_with(3, Tuning { lone_bytes: 0, ..Tuning::default() })?;
+    let stamp = world.prepare(A, vec![note(0)])?;
+    let routes = world.isolate(A);
+    world.save(A, vec![note(2)])?;
+    world.token_of_a_commit(A, stamp.clone())?;
+    let token = world.token_of_a_commit(B, stamp)?;
+    let later = world.prepare(B, vec![note(1)])?;
+    world.token_of_a_commit(B, later.after(&token))?;
+    world.run_for(10_000)?;
+    ensure!(world.status(A).events.contains_key("lone_edits_merged"), "the script has gone astray");
+    world.network.mend(&routes);
+    let is_sent = |world: &World, id| has(world.core(A).replica_for_devices(), &note(id));
+    for _ in 0..5000 {
+        world.run_for(1)?;
+        ensure!(is_sent(&world, 0) || !is_sent(&world, 1), "devices get the later edit alone");
+    }
+    ensure!(is_sent(&world, 1), "the later edit has not come");
+    Ok(())
 }
 
 #[test]
 #[should_panic(expected = "shows the later write alone")]
-fn known_issue_an_add_in_order_overtakes_an_edit() {
-    watch_in_order(note(0), vec![add(1)]).unwrap();
+fn known_issue_a_stamp_brings_an_add_without_what_that_follows() {
+    let mut world = settled(6).unwrap();
+    world.isolate(D);
+    let stamp = world.prepare(A, vec![note(0)]).unwrap();
+    let token = world.token_of_a_commit(A, stamp).unwrap();
+    let stamp = world.prepare(A, vec![add(1)]).unwrap();
+    world.token_of_a_commit(A, stamp.after(&token)).unwrap();
+    world.run_for(5000).unwrap();
+    let stamp = world.prepare(A, vec![add(1)]).unwrap();
+    world.token_of_a_commit(D, stamp).unwrap();
+    let count = world.core(D).replica().level(relation("impressions"), &101.into()).up;
+    assert!(count == 1 || world.shows(D, &note(0)), "D shows the later write alone");
 }

@@ -65,6 +65,47 @@ fn a_token_outlives_power_cuts_but_not_a_disk_from_before_it() -> Result<()> {
 }
 
 #[test]
+fn a_token_does_not_outlive_a_machine_that_is_restored_with_its_witness() -> Result<()> {
+    let mut world = settled(3)?;
+    world.save(A, vec![add(0)])?;
+    world.run_for(1000)?;
+    let (early, backup) = (world.token_of_a_read(A)?, world.node(A).disk.clone());
+    let routes = world.isolate(A);
+    world.save(A, vec![add(1)])?;
+    let late = world.token_of_a_read(A)?;
+    world.replace_disk(A, backup);
+    world.network.mend(&routes);
+    world.run_for(5000)?;
+    (2..5).try_for_each(|key| world.save(A, vec![add(key)]))?;
+    for edge in [A, B] {
+        assert_eq!(world.refusal(edge, &early)?, None);
+        assert_eq!(world.refusal(edge, &late)?, Some(Refusal::IssuerReplaced(A)));
+    }
+    Ok(())
+}
+
+#[test]
+fn the_tokens_of_concurrent_adds_add_up_and_count_a_repeated_stamp_once() -> Result<()> {
+    let mut world = settled(6)?;
+    world.save(A, vec![add(0)])?;
+    world.run_for(5000)?;
+    let stamps = [world.prepare(A, vec![add(0)])?, world.prepare(D, vec![add(0), add(0)])?];
+    let routes = world.cut_off(&[A, B, C]);
+    let mut token = world.token_of_a_commit(A, stamps[0].clone())?;
+    token.add_up(&world.token_of_a_commit(B, stamps[0].clone())?);
+    assert_eq!(world.refusal(A, &token)?, None);
+    let mut other = world.token_of_a_commit(D, stamps[1].clone())?;
+    other.add_up(&token);
+    let both = ReadToken::decode(&other.encode())?;
+    assert_eq!(world.refusal(D, &both)?, Some(Refusal::BehindToken));
+    world.network.mend(&routes);
+    world.run_for(10_000)?;
+    assert_eq!(world.refusal(D, &both)?, None);
+    assert_eq!(world.core(D).replica().level(relation("impressions"), &100.into()).up, 4);
+    Ok(())
+}
+
+#[test]
 fn a_token_is_short_however_many_stamps_were_abandoned_and_still_stands_for_each_edit() -> Result<()>
 {
     let (mut world, mut abandoned) = (settled(3)?, Vec::new());

@@ -18,8 +18,7 @@ impl World {
 }
 
 #[test]
-#[should_panic(expected = "shows half of a write")]
-fn known_issue_other_edges_show_the_edits_and_the_adds_of_a_write_apart() {
+fn no_edge_shows_the_edits_and_the_adds_of_a_write_apart() {
     let mut world = settled(6).unwrap();
     let add = world.tally_write((relation("impressions"), 0, TallyOp::Add(1))).0;
     let writes = vec![world.insert_tracer().0, add];
@@ -167,7 +166,9 @@ fn an_edge_that_only_carries_the_adds_of_a_write_holds_back_its_edits() -> Resul
         // It cannot ask for the edits, so they come only in the batch.
         world.network.cut(&[from(A), from(second), vec![(second, A)]].concat());
         world.save_edits_and_an_add(A)?;
-        world.run_until(|it| it.parts_at(second).is_ok_and(|(tracers, _)| tracers == 2))?;
+        world.run_until(|it| {
+            it.status(second).carried_batches == 1 || it.parts_at(second).is_ok_and(|it| it.0 == 2)
+        })?;
 
         world.network.cut(&[(A, second)]);
         world.network.drops_batches = true;

@@ -13,6 +13,7 @@ mod lookup;
 mod pace;
 pub(super) mod reach;
 mod sync;
+mod tied;
 mod unjudged;
 mod wire;
 mod write;

@@ -21,7 +21,7 @@ use crate::{
         incarnation_history::Revision,
         links::Links,
         message::{Message, Topic},
-        read_token::{Alternatives, EditsAt, TotalsAt},
+        read_token::{Adds, Alternatives, EditsAt, TotalsAt},
         tree::{Buckets, Node},
         tuning::DETOUR_MS,
     },
@@ -107,11 +107,11 @@ fn other_holders(seen: &DotSet, links: &Links) -> Alternatives {
 }
 
 /// The token of a write. If it was stamped elsewhere, this edge may not show its `dots` yet, nor the
-/// `levels` that its `batch` led to there.
+/// `levels` that its `batch` led to there. It has added `amounts` to counters.
 pub(super) fn of_write(
     dots: &DotSet,
     levels: &BTreeMap<Cell, u64>,
-    batch: Option<BatchId>,
+    (batch, amounts): (Option<BatchId>, &[(Cell, u64)]),
     identity: &Identity,
     state: &mut State,
     links: &Links,
@@ -120,6 +120,11 @@ pub(super) fn of_write(
     let mut token = extend(ReadToken::default(), Some(&cells), identity, state, links);
     // No edge shows those without the edits that they rest on, unless these are lost.
     token.seen.merge(&dots.difference(state.edits.seen()));
+    // The stamp's own level may count writes that are lost.
+    let added = amounts.iter().filter_map(|(cell, amount)| {
+        Some((cell.clone(), *amount, state.tree.total(cell).min(*levels.get(cell)?)))
+    });
+    token.more.adds = batch.map(|it| Adds::of_write(it, added)).unwrap_or_default();
     let unshown = levels.iter().filter(|&(cell, &level)| level_shown(cell, state) < level);
     if can_list(unshown.clone().map(|(cell, _)| cell)) {
         let batch = batch.filter(|_| unshown.clone().next().is_some());
@@ -197,6 +202,8 @@ fn has_counted(batch: BatchId, State { ledgers, .. }: &State) -> bool {
 
 pub(super) struct OpenReach {
     token: ReadToken,
+    /// What its adds come to.
+    sums: BTreeMap<Cell, u64>,
     since: u64,
     /// When to ask the keepers of the token's batch next.
     ask_at: Millis,
@@ -208,7 +215,15 @@ pub(super) struct OpenReach {
 impl OpenReach {
     pub fn start(mut token: ReadToken, catch_up: &CatchUp, state: &mut State) -> Self {
         token.totals.take_if(|at| at.digest == totals_digest(state));
-        Self { token, since: catch_up.moment(), ask_at: 0, holders_asked: 0, next_holder_at: 0 }
+        let sums = token.more.adds.sums();
+        Self {
+            token,
+            sums,
+            since: catch_up.moment(),
+            ask_at: 0,
+            holders_asked: 0,
+            next_holder_at: 0,
+        }
     }
 
     /// `Ok` once reads are at or above the token, and until then what is in the way.
@@ -268,7 +283,8 @@ impl OpenReach {
             }
             return Err(Refusal::BehindToken);
         }
-        if has_levels && has_the_rest { Ok(()) } else { Err(Refusal::BehindToken) }
+        let has_sums = self.sums.iter().all(|(cell, &sum)| level_shown(cell, state) >= sum);
+        if has_levels && has_sums && has_the_rest { Ok(()) } else { Err(Refusal::BehindToken) }
     }
 
     /// Whether this edge has the token's edits by the word of an edge other than its issuer. If not, it
@@ -341,6 +357,7 @@ impl OpenReach {
             catch_up.request(issuer);
             return Err(Refusal::IssuerSilent(issuer));
         };
+        // Release `c662031f` names a whole disk incarnation, where later ones name a run.
         if disk_incarnation != revision.disk_incarnation && !forebears.cover(revision) {
             return Err(match catch_up.request_more_forebears(issuer) {
                 true => Refusal::IssuerSilent(issuer),

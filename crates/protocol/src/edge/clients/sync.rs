@@ -15,6 +15,7 @@ use super::{
     delivery::{Delivery, Reflection, Visibility},
     lookup::Lookup,
     pace::{Pace, Price, excess_ms},
+    tied,
 };
 use crate::{
     Caller, Cell, Coverage, Declined, InDoubt, Millis, Receipt, Refusal, RelayReply, RelayRequest,
@@ -134,7 +135,7 @@ impl OpenSync {
             pace.debts.charge(AccountId::of(caller, Account::Relays), price_ms, io);
             let restoration = state.amendments.charter.restoration;
             for (batch, updates) in state.edits.on_relayed(&edits, restoration, io) {
-                state.ledgers.take(&batch, &updates, None, &mut state.tree, io);
+                tied::take_relayed(&batch, &updates, state, io);
             }
         }
         // A copy of the device must not take withdrawn writes for counted, so their notes go first.
@@ -235,13 +236,16 @@ impl OpenSync {
         let reads = self.downloads.iter().any(|it| app.may_read(&self.role, it.relation));
         let is_served = reads && !matches!(coverage, Coverage::Wants(_));
         let (safe, restoration) = (edits.safe.catalog().seen(), amendments.charter.restoration);
+        // A device brings no totals, so it must not carry an edit that follows counts.
+        let after_counts = edits.after_counts.among(safe);
+        let spared = carried.clone().joined(&after_counts);
         let (given, has_more) = match is_served && *room_bytes > 0 {
             true if self.downloads.iter().all(|it| app.is_sliced(it.relation)) => {
                 // Most edits are of other slices, so it is given only those that it may have to carry.
-                let spared = edits.unsettled.spreading(io).joined(carried);
+                let spared = edits.unsettled.spreading(io).joined(&spared);
                 edits.unsettled.encrypt(&spared, *room_bytes as usize, safe, amendments)
             }
-            true => edits.unsettled.encrypt(carried, *room_bytes as usize, safe, amendments),
+            true => edits.unsettled.encrypt(&spared, *room_bytes as usize, safe, amendments),
             false => Default::default(),
         };
         if coverage == Coverage::Lacking {
@@ -253,7 +257,9 @@ impl OpenSync {
             settled.merge(&edits.unsettled.settled_files(carried));
         }
         let gathers = is_served && *room_bytes > 0;
-        let overflow = gathers.then(|| edits.unsettled.overflow(safe, restoration, io)).flatten();
+        let overflow = gathers
+            .then(|| edits.unsettled.overflow(safe, &after_counts, restoration, io))
+            .flatten();
         let answer = self.answer.clone();
         RelayReply { coverage, settled, edits: given, has_more, overflow, answer }
     }

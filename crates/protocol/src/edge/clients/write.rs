@@ -7,23 +7,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::{Catalog, Edit, Key, RelationId, TallyKind, TallyOp};
-use driftwood_lattice::{DotSet, Lane, Lattice, Level};
+use driftwood_lattice::{Dot, DotSet, Lane, Lattice, Level};
 
 use super::{
     delivery::{Delivery, Reflection},
     pace::{Pace, Price},
     reach,
+    tied::{Tied, Unshown},
 };
 use crate::{
-    Caller, Cell, Durability, EdgeId, Epoch, Millis, Refusal, Response, Stamp, Update, Updates,
-    Write,
+    Caller, Cell, Durability, EdgeId, Epoch, Millis, ReadToken, Refusal, Response, Stamp, Update,
+    Updates, Write,
     batch::{Batch, BatchId},
     device::DeviceError,
     download::abridge,
     edge::{
         Io, State,
         durability::{is_awaited, would_recover},
-        edits::{Order, Permit, enclose, entwine},
+        edits::Order,
         identity::Identity,
         links::{Links, Written},
         message::Message,
@@ -51,8 +52,14 @@ pub(super) struct OpenWrite {
     dots: DotSet,
     /// What its cells came to at the edge that stamped it.
     levels: BTreeMap<Cell, u64>,
+    /// What it adds to each counter, if a token can list so many.
+    amounts: Vec<(Cell, u64)>,
     /// It is safe only with the batches that this edge took before it.
     batches_before: u64,
+    /// If it follows a token, it is safe only once another edge has this, and so all that the token stands for.
+    token_tie: Option<Dot>,
+    /// Its edit, until reads see its updates too.
+    unshown: Option<Unshown>,
     /// Its updates, until reads see them.
     add: Option<OwnAdd>,
     /// The slots of their cells, from then on.
@@ -328,31 +335,19 @@ impl OpenWrite {
         let own_dots = edit.as_ref().map(|edit| edit.seen().clone()).unwrap_or_default();
         let may_outlive_priors =
             commit == Commit::PerhapsLater && may_outlive_priors(&stamp, state);
+        let (mut tied, mut unshown) = (None, None);
+        if let Some(batch) = stamp.batch.as_deref_mut() {
+            let edit = stamp.edit.as_mut().map(|bytes| (bytes, &own_dots, &stamp.rests_on));
+            tied = Tied::enclose(batch, edit, &stamp.order, state, io);
+        }
+        if let Order::AfterCounts(token) = &stamp.order {
+            state.edits.note_after_counts(&own_dots, token.levels.as_ref(), &state.tree, io.disk);
+        }
         if let Some((edit, bytes)) = edit.zip(stamp.edit) {
-            let bytes = match &mut stamp.batch {
-                // The enclosed edit waits for its own dots, so it shows only once it has come in turn.
-                Some(batch) if stamp.order != Order::Free => entwine(batch, &bytes, &dots),
-                Some(batch) => entwine(batch, &bytes, &stamp.rests_on),
-                None => bytes,
-            };
-            // Any edge can tell that it has listed edits, so it need not wait for this one, which may die.
-            if let (Some(batch), Order::AfterListed(earlier)) = (&mut stamp.batch, &stamp.order) {
-                batch.edits = enclose(&bytes, &DotSet::join_all([&**earlier, &stamp.rests_on]));
+            match tied.as_ref().and_then(|it| it.of_unshown_write) {
+                Some(tie) => unshown = Some(Unshown { edit, bytes, rests_on: stamp.rests_on, tie }),
+                None => state.edits.commit(edit, bytes, &stamp.rests_on, io),
             }
-            if let Order::AfterCounts(token) = &stamp.order {
-                state.edits.note_after_counts(
-                    &own_dots,
-                    token.levels.as_ref(),
-                    &state.tree,
-                    io.disk,
-                );
-                if let Some(batch) = &mut stamp.batch
-                    && let Some(permit) = Permit::new(&own_dots, &stamp.rests_on, token)
-                {
-                    permit.enclose_in(batch);
-                }
-            }
-            state.edits.commit(edit, bytes, &stamp.rests_on, io);
         }
         // A stamp of storage version 6 or earlier names the cluster's disks in place of its restoration.
         let priors = stamp.priors.within([restoration(state), state.roll_call.disks()]);
@@ -360,9 +355,13 @@ impl OpenWrite {
         let mut add = (stamp.batch.as_ref())
             .and_then(|batch| state.own_adds.begin(batch.id, &updates, priors, &mut state.tree));
         add.iter_mut().for_each(|add| add.may_outlive_priors = may_outlive_priors);
+        let amounts = add.as_ref().filter(|_| updates.cells().len() <= ReadToken::LEVELS_MAX);
+        let amounts = amounts.map(|it| it.sums(&updates, &state.tree)).unwrap_or_default();
         let delivery = stamp
             .batch
             .map(|batch| Delivery::start(*batch, &updates, Reflection::Counts, state, io));
+        // This edge has reached the token, though another that has sent it the same stamp may not have.
+        delivery.iter().for_each(|it| state.ledgers.count_waiting(it.id, &mut state.tree, io));
         let batches_before = if delivery.is_some() { state.ledgers.progress().0 } else { 0 };
         Ok(Self {
             delivery,
@@ -370,7 +369,10 @@ impl OpenWrite {
             own_dots,
             dots,
             levels: stamp.levels,
+            amounts,
             batches_before,
+            token_tie: tied.and_then(|it| it.of_token),
+            unshown,
             add,
             slots: Vec::new(),
             unsafe_levels: Vec::new(),
@@ -388,6 +390,9 @@ impl OpenWrite {
             let State { own_adds, ledgers, tree, .. } = state;
             self.unsafe_levels = add.levels(tree);
             self.slots = own_adds.show(add, !is_unanswered, ledgers, tree, io);
+        }
+        if let Some(unshown) = self.unshown.take_if(|_| is_due || delivery.is_reflected()) {
+            unshown.show(&self.slots, state, io);
         }
         // Devices are sent these by the time that the client is told "safe", whatever later writes wait for.
         if !self.unsafe_levels.is_empty() && self.durability(state, io.links) == Durability::Safe {
@@ -430,7 +435,13 @@ impl OpenWrite {
         let are_batches_safe = self.batches_before <= state.ledgers.progress().1
             && self.delivery.iter().all(|delivery| delivery.is_safe_alone(&state.ledgers))
             && self.would_show_again(state, links);
-        let are_edits_safe = state.edits.is_safe(&self.dots)
+        let is_token_safe = self.token_tie.is_none_or(|tie| {
+            let has_tie = |edge| links.ties.is_confirmed_by(edge, tie);
+            state.ledgers.is_alone()
+                || links.peers().any(|edge| has_tie(edge) && is_awaited(edge, state, links))
+        });
+        let are_edits_safe = is_token_safe
+            && state.edits.is_safe(&self.dots)
             && would_recover(Written::Edits(&self.dots), state, links);
         match are_edits_safe && are_batches_safe {
             true => Durability::Safe,
@@ -446,7 +457,14 @@ impl OpenWrite {
 
     pub fn finish(&self, identity: &Identity, state: &mut State, links: &Links) -> Response {
         let batch = self.delivery.as_ref().map(|delivery| delivery.id);
-        let token = reach::of_write(&self.own_dots, &self.levels, batch, identity, state, links);
+        let token = reach::of_write(
+            &self.own_dots,
+            &self.levels,
+            (batch, &self.amounts),
+            identity,
+            state,
+            links,
+        );
         Response::Written(self.durability(state, links), token)
     }
 }

@@ -160,11 +160,7 @@ impl Deferred {
     }
 
     /// Takes out those whose names are `chosen`, whatever they lack.
-    pub(super) fn take_if(
-        &mut self,
-        chosen: impl Fn(&Dot) -> bool,
-        disk: &mut dyn Storage,
-    ) -> Vec<Bytes> {
+    fn take_if(&mut self, chosen: impl Fn(&Dot) -> bool, disk: &mut dyn Storage) -> Vec<Bytes> {
         let mut edits = Vec::new();
         self.waiting.retain(|_, names| {
             for name in names.extract_if(.., &chosen) {

@@ -250,7 +250,9 @@ impl Edits {
             if !wanted.is_empty() {
                 coming.merge(&wanted);
                 source.asked = Some((wanted.clone(), io.now + RETRY_MS));
-                io.send(peer, Message::Want(wanted));
+                // The peer's edit may follow one that a client has committed at both, and that devices are not sent here.
+                let unpublished = self.lone.dots().difference(self.safe.catalog().seen());
+                io.send(peer, Message::Want(wanted.joined(&unpublished)));
             }
         }
     }

@@ -1,24 +1,40 @@
 //! Writes that both edit tables and add to tallies.
 //!
 //! Edits and batches spread apart, so a lost disk could take one and leave the other. Therefore the
-//! batch *encloses* the edit, and an edge that stores the batch commits the edit in the same
-//! transaction. And the edit alone leaves an edge only as totals do: once the batch has its copies.
+//! batch *encloses* the edit, and a keeper commits the edit in the step in which it
+//! [counts](crate::edge::waiting) the batch. And the edit alone leaves an edge only as totals do: once the batch has its copies.
 //!
 //! A device cannot wait for those, since a side of two never has them. So the edit has the adds in it
 //! too. An edge that gets it from a device, or from a retired edge, makes the batch again and stores it.
 //!
 //! Invariant: an edge has the edit without the batch only if the batch is on three disks, folded or not.
-//! No disk has the batch without the edit.
 //! Cost: the adds travel to every edge with the edit, and stay in its log as long.
 
 use bytes::Bytes;
-use driftwood_lattice::DotSet;
+use driftwood_lattice::{DotSet, Lattice};
 
 use super::{
-    Edits, Permit,
+    Edits,
     encoding::{Adds, split_adds, with_adds},
+    permits::{EnclosedEdit, Enclosure},
 };
-use crate::{Updates, WireError, batch::Batch, edge::Io, stored};
+use crate::{
+    Updates, WireError,
+    batch::Batch,
+    edge::{Io, tree::Tree},
+    stored,
+};
+
+/// Why a keeper no longer waits to count a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::edge) enum Grounds {
+    /// It shows all that the batch's writes follow.
+    Reached,
+    /// A mate has counted it, and this edge has that mate's ties. Those may be from another commit of the stamp.
+    CountedByMate,
+    /// No edge has what they follow.
+    Lost,
+}
 
 /// Puts each half of a write into the other. Returns the edit's new encoding.
 pub(in crate::edge) fn entwine(batch: &mut Batch, edit: &[u8], rests_on: &DotSet) -> Bytes {
@@ -54,17 +70,28 @@ impl Edits {
         }
     }
 
-    /// Commits the edits that another edge's batch has `enclosed`.
-    pub fn commit_enclosed(&mut self, mut enclosed: &[u8], io: &mut Io) -> Result<(), WireError> {
-        while !enclosed.is_empty() {
-            let ((edit, rests_on), rest): ((Bytes, _), _) = stored::decode_front(enclosed)?;
-            if let Some(permit) = Permit::read(&edit)? {
-                self.keep_permit(&permit, io.disk);
-            } else {
-                io.note("edits_enclosed_in_batches");
-                self.commit_passed_on(edit, &rests_on, io)?;
+    /// Commits the edits of a batch that is about to be counted.
+    pub fn commit_enclosed(
+        &mut self,
+        Enclosure { edits, permits }: Enclosure,
+        grounds: Grounds,
+        tree: &Tree,
+        io: &mut Io,
+    ) -> Result<(), WireError> {
+        for EnclosedEdit { bytes, dots, rests_on } in edits {
+            io.note("edits_enclosed_in_batches");
+            if rests_on.intersects(&dots) && !self.seen().covers(&dots) {
+                let levels = permits.iter().find(|it| it.dots == dots).map(|it| &it.levels);
+                self.note_after_counts(&dots, levels, tree, io.disk);
             }
-            enclosed = rest;
+            let rests_on = match grounds {
+                Grounds::Reached => rests_on.difference(&dots),
+                Grounds::CountedByMate => rests_on,
+                Grounds::Lost => DotSet::new(),
+            };
+            self.commit_passed_on(bytes, &rests_on, io)?;
+            // It is on the disk that the batch came from, so devices are sent it with the adds.
+            self.confirm(&dots, io.disk);
         }
         Ok(())
     }

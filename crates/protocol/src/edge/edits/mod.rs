@@ -38,12 +38,13 @@ use encoding::{Removed, decode_catalog, listed_removals, with_removals};
 use fetching::{Search, Source};
 use log::{EditLog, Origin};
 use lone::{Lone, LoneEdits};
-pub(super) use mixed::{enclose, entwine, remake_batch};
+pub(super) use mixed::{Grounds, enclose, entwine, remake_batch};
 use news::News;
 use order::Followers;
 pub(crate) use order::Order;
+pub(super) use order::rests_on_overlay;
 use pages::{PAGE_BYTES, Section};
-pub(super) use permits::Permit;
+pub(super) use permits::{Enclosure, Permit};
 use removals::Removals;
 pub(super) use snapshots::{MergedTables, are_stored_edits_of, batches_of_edits};
 pub use snapshots::{SnapshotEdits, stored_edits};
@@ -84,7 +85,6 @@ pub(super) struct Edits {
     pub after_counts: Followers,
     /// Those of them that follow what only an overlay shows.
     pub after_bounds: Followers,
-    may_have_permits: bool,
     removals: Removals,
     pub news: News,
     pub unsettled: Unsettled,
@@ -151,7 +151,6 @@ impl Edits {
             deferred: Deferred::open(disk)?,
             after_counts: Followers::open(b"edits after counts", disk)?,
             after_bounds: Followers::open(b"edits after bounds", disk)?,
-            may_have_permits: true,
             removals,
             news: News::default(),
             unsettled,
@@ -395,6 +394,14 @@ impl Edits {
                 self.unsettled.note(edit, bytes);
             }
             self.safe.merge_with_twin(&mut self.latest, edit);
+        } else if origin == Origin::Peer && !self.is_published(edit.seen()) {
+            // A client has committed the same stamp here, and later edits may follow it.
+            self.publish_copied(disk);
+            if !self.is_published(edit.seen()) {
+                self.log.append(Origin::Difference, edit.seen(), bytes, disk);
+                self.unsettled.note(edit, bytes);
+                self.safe.merge(edit);
+            }
         }
     }
 
@@ -468,11 +475,6 @@ impl Edits {
     fn take_relayed(&mut self, edit: &Catalog, bytes: &[u8], io: &mut Io) {
         io.note("relayed_edits_taken");
         self.take(None, Origin::Peer, edit, bytes, io.disk);
-        // A client may have committed the same stamp here.
-        if !self.is_published(edit.seen()) {
-            self.unsettled.note(edit, bytes);
-            self.safe.merge(edit);
-        }
     }
 
     fn is_published(&self, dots: &DotSet) -> bool {

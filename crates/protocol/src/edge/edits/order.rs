@@ -46,9 +46,11 @@ impl Order {
             return edits.map_or(Self::AfterEdits, |it| Self::AfterListed(it.into()));
         }
         let lists_counts = token.totals.is_none() && token.more.batch.is_none();
-        Self::AfterCounts(
-            Listed { edits, levels: lists_counts.then(|| token.levels.clone()) }.into(),
-        )
+        let mut levels = token.levels.clone();
+        for (cell, sum) in token.more.adds.sums() {
+            levels.entry(cell).and_modify(|it| *it = sum.max(*it)).or_insert(sum);
+        }
+        Self::AfterCounts(Listed { edits, levels: lists_counts.then_some(levels) }.into())
     }
 }
 
@@ -87,13 +89,17 @@ impl Edits {
         disk: &mut dyn Storage,
     ) {
         self.after_counts.note(dots, disk);
-        let is_overlaid = |(cell, &level): (&Cell, &u64)| {
-            tree.cells
-                .find(cell)
-                .is_some_and(|slot| tree.total_at(slot) < level.min(tree.shown_at(slot)))
-        };
-        if levels.map_or_else(|| tree.is_overlay_ahead(), |it| it.iter().any(is_overlaid)) {
+        if rests_on_overlay(levels, tree) {
             self.after_bounds.note(dots, disk);
         }
     }
+}
+
+/// Whether only the overlay shows some of `levels`, or else some of all that this edge shows.
+pub(in crate::edge) fn rests_on_overlay(levels: Option<&BTreeMap<Cell, u64>>, tree: &Tree) -> bool {
+    let is_overlaid = |(cell, &level): (&Cell, &u64)| {
+        let slot = tree.cells.find(cell);
+        slot.is_some_and(|slot| tree.total_at(slot) < level.min(tree.shown_at(slot)))
+    };
+    levels.map_or_else(|| tree.is_overlay_ahead(), |it| it.iter().any(is_overlaid))
 }

@@ -1,99 +1,131 @@
-//! Showing an enclosed edit that [follows counts](super::order), without the edge that committed it.
+//! What a batch encloses besides its adds: its write's edit, and the conditions for showing either.
 //!
-//! Such an edit is [deferred](super::deferred) until it comes in an answer, and its edge may die before that.
-//! So its batch also encloses a *permit*, which lists what the token stands for. An edge that shows all of that shows the edit.
+//! A keeper stores such a batch at once, but counts it only in the step in which it shows the edit, and only
+//! once it shows all that the write's token stands for. It knows that by the write's
+//! [ties](crate::edge::links::Ties), or without the committing edge if the *permit* lists the token.
 //!
-//! Cost: the batch carries the token's dots and counts. Each edge that gets it stores those for a round.
+//! Cost: the batch carries the token's dots and counts.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use driftwood_flow::Catalog;
 use driftwood_lattice::{DotSet, Lattice};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Edits,
-    encoding::{Adds, split_adds, with_adds},
+    encoding::{Adds, decode_unchecked, split_adds, with_adds},
     mixed::enclose,
-    order::Listed,
 };
 use crate::{
-    Cell, LedgerId, Storage, WireError,
+    Cell, LedgerId, WireError,
     batch::{Batch, BatchId},
-    edge::{Io, tree::Tree},
-    storage::{Space, require},
     stored,
 };
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(in crate::edge) struct Permit {
-    dots: DotSet,
-    earlier: DotSet,
-    levels: BTreeMap<Cell, u64>,
-}
-
-fn key(name: &[u8]) -> Vec<u8> {
-    Space::Edge.key(&[b"permits", name])
+    /// Those of the write's edit, if that rests on its own dots so that nothing else lets it show.
+    pub dots: DotSet,
+    /// The token's edits. If the token does not list all that it stands for, a dot that no edit has.
+    pub earlier: DotSet,
+    pub levels: BTreeMap<Cell, u64>,
+    /// The first stands for the token, and the last for the write too. Release `c662031f` names none.
+    #[serde(skip)]
+    pub ties: DotSet,
 }
 
 impl Permit {
-    /// For the edit with these `dots`. `None` unless its token lists all that it stands for.
-    pub fn new(dots: &DotSet, rests_on: &DotSet, token: &Listed) -> Option<Self> {
-        let earlier = DotSet::join_all([token.edits.as_ref()?, rests_on]);
-        Some(Self { dots: dots.clone(), earlier, levels: token.levels.clone()? })
-    }
-
-    /// It takes the form of a write with no edit and no stamps, which earlier releases pass on and ignore.
+    /// It takes the form of a write with no edit and no stamps, which earlier releases pass on.
     pub fn enclose_in(&self, batch: &mut Batch) {
         let stamps = BatchId::first_of(LedgerId(0)).stamps();
-        let adds = Adds { stamps, chain: 0, body: stored::encode(self), rests_on: DotSet::new() };
+        let adds =
+            Adds { stamps, chain: 0, body: stored::encode(self), rests_on: self.ties.clone() };
         let empty = with_adds(&adds, &stored::encode(&Catalog::default()));
         batch.edits = [batch.edits.clone(), enclose(&empty, &DotSet::new())].concat().into();
     }
-
-    /// The permit that an enclosed `edit` is, if it is one.
-    pub(super) fn read(edit: &[u8]) -> Result<Option<Self>, WireError> {
-        let adds = split_adds(edit)?.0.filter(|it| BatchId::from(it.stamps).run().is_empty());
-        adds.map(|it| stored::decode(&it.body)).transpose()
-    }
 }
 
-impl Edits {
-    pub(super) fn keep_permit(&mut self, permit: &Permit, disk: &mut dyn Storage) {
-        if let Some(name) = permit.dots.difference(self.seen()).iter().next() {
-            let name = [name.actor.0, name.seq].map(u64::to_be_bytes).concat();
-            disk.put(&key(&name), &stored::encode(permit));
-            self.may_have_permits = true;
+pub(in crate::edge) struct EnclosedEdit {
+    pub bytes: Bytes,
+    pub dots: DotSet,
+    pub rests_on: DotSet,
+}
+
+/// A batch's [`edits`](Batch::edits), decoded. One that was merged has those of several writes.
+#[derive(Default)]
+pub(in crate::edge) struct Enclosure {
+    pub edits: Vec<EnclosedEdit>,
+    pub permits: Vec<Permit>,
+}
+
+/// One of the things that a batch encloses: an edit with what it rests on, or a permit in the form of one.
+enum Part {
+    Edit(Bytes, DotSet),
+    Permit(Adds),
+}
+
+fn split_part(enclosed: &[u8]) -> Result<(Part, &[u8]), WireError> {
+    let ((bytes, rests_on), rest): ((Bytes, _), _) = stored::decode_front(enclosed)?;
+    let permit = split_adds(&bytes)?.0.filter(|it| BatchId::from(it.stamps).run().is_empty());
+    Ok((permit.map_or(Part::Edit(bytes, rests_on), Part::Permit), rest))
+}
+
+impl Enclosure {
+    /// Whether `batch` encloses anything but permits.
+    pub fn has_edits(batch: &Batch) -> bool {
+        let mut enclosed = &batch.edits[..];
+        while let Ok((Part::Permit(_), rest)) = split_part(enclosed) {
+            enclosed = rest;
         }
+        !enclosed.is_empty()
     }
 
-    /// Shows the deferred edits whose tokens this edge has reached, and says whether there were any.
-    pub fn show_permitted(&mut self, tree: &Tree, io: &mut Io) -> bool {
-        let (mut records, mut has_shown) = (Vec::new(), false);
-        if std::mem::take(&mut self.may_have_permits) {
-            io.disk.scan(&key(&[]), &mut |key, it| {
-                records.push((key.to_vec(), stored::decode(it).ok()))
-            });
-        }
-        let is_shown =
-            |(cell, &level): (&Cell, &u64)| tree.cells.is_closed(cell) || level <= tree.total(cell);
-        for (key, record) in records {
-            let Some(Permit { dots, earlier, levels }) = require(record, "deferred stamp", io.disk)
-            else {
-                continue;
-            };
-            if !self.seen().covers(&dots) {
-                if !self.seen().covers(&earlier) || !levels.iter().all(is_shown) {
-                    self.may_have_permits = true;
-                    continue;
+    pub fn read(mut enclosed: &[u8]) -> Result<Self, WireError> {
+        let mut enclosure = Self::default();
+        while !enclosed.is_empty() {
+            let (part, rest) = split_part(enclosed)?;
+            match part {
+                Part::Permit(Adds { body, rests_on: ties, .. }) => {
+                    enclosure.permits.push(Permit { ties, ..stored::decode(&body)? })
                 }
-                self.note_after_counts(&dots, Some(&levels), tree, io.disk);
-                let edits = self.deferred.take_if(|&name| dots.contains(name), io.disk);
-                self.show_deferred(edits, io.disk);
-                has_shown = true;
+                Part::Edit(bytes, rests_on) => {
+                    let dots = decode_unchecked(&bytes)?.seen().clone();
+                    enclosure.edits.push(EnclosedEdit { bytes, dots, rests_on });
+                }
             }
-            io.disk.delete(&key);
+            enclosed = rest;
         }
-        has_shown
+        Ok(enclosure)
+    }
+
+    pub fn dots(&self) -> DotSet {
+        DotSet::join_all(self.edits.iter().map(|it| &it.dots))
+    }
+
+    pub fn ties(&self) -> DotSet {
+        DotSet::join_all(self.permits.iter().map(|it| &it.ties))
+    }
+
+    /// Whether an edge with these edits and ties, and totals that `has_level` tells, shows all that the writes follow.
+    pub fn is_permitted(
+        &self,
+        (seen, ties): (&DotSet, &DotSet),
+        has_level: impl Fn((&Cell, &u64)) -> bool,
+    ) -> bool {
+        let is_met = |it: &Permit| {
+            it.ties.iter().next().is_some_and(|first| ties.contains(first))
+                || !it.dots.is_empty() && seen.covers(&it.dots)
+                || seen.covers(&it.earlier) && it.levels.iter().all(&has_level)
+        };
+        if !self.permits.iter().all(is_met) {
+            return false;
+        }
+        let mut shown = DotSet::join_all(self.permits.iter().map(|it| &it.dots).chain([seen]));
+        self.edits.iter().all(|edit| {
+            let is_due = seen.covers(&edit.dots) || shown.covers(&edit.rests_on);
+            shown.merge(&edit.dots);
+            is_due
+        })
     }
 }

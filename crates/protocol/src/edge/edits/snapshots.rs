@@ -2,6 +2,7 @@
 //!
 //! Cost: a page of memory, however large the tables are.
 
+use bytes::Bytes;
 use driftwood_flow::{App, Catalog};
 use driftwood_lattice::{DotSet, Lattice};
 
@@ -11,8 +12,11 @@ use super::{
     log,
     mixed::remake_batch,
     pages::{PAGE_BYTES, Section},
+    permits::Enclosure,
 };
-use crate::{OpenError, Storage, batch::Batch, storage::Space, stored};
+use crate::{
+    OpenError, Storage, batch::Batch, edge::ledger::stored_batches, storage::Space, stored,
+};
 
 /// Hands over the encoding of each page and edit. Together they are the latest tables.
 fn scan(disk: &mut dyn Storage, visit: &mut dyn FnMut(&[u8])) -> bool {
@@ -21,12 +25,19 @@ fn scan(disk: &mut dyn Storage, visit: &mut dyn FnMut(&[u8])) -> bool {
     log::scan(disk, &mut |_, edit| visit(edit))
 }
 
+/// The encodings of the edits in the batches on `disk`, which may be nowhere else on it yet.
+fn enclosed_edits(disk: &mut dyn Storage) -> impl Iterator<Item = Bytes> + use<> {
+    let batches = stored_batches(disk).unwrap_or_default().into_iter();
+    batches.flat_map(|it| Enclosure::read(&it.edits).unwrap_or_default().edits).map(|it| it.bytes)
+}
+
 /// The dots of the edits on an edge's disk, shown or not.
 pub fn stored_edits(disk: &mut dyn Storage) -> DotSet {
     let mut dots = DotSet::new();
     let mut add = |bytes: &[u8]| _ = dots.merge(decode_unchecked(bytes).unwrap_or_default().seen());
     scan(disk, &mut add);
     deferred::scan(disk, |record| add(&record.edit));
+    enclosed_edits(disk).for_each(|edit| add(&edit));
     dots
 }
 
@@ -36,6 +47,7 @@ pub(in crate::edge) fn are_stored_edits_of(app: &App, disk: &mut dyn Storage) ->
     let mut check = |bytes: &[u8]| are_all &= decode_catalog(bytes, app).is_ok();
     scan(disk, &mut check);
     deferred::scan(disk, |record| check(&record.edit));
+    enclosed_edits(disk).for_each(|edit| check(&edit));
     are_all
 }
 
@@ -73,6 +85,7 @@ impl SnapshotEdits {
             }
         });
         deferred::scan(snapshot, |record| note(&record.edit));
+        enclosed_edits(snapshot).for_each(|edit| note(&edit));
     }
 
     /// Whether a restore can find the adds of every write that came between two of the snapshots.
@@ -119,6 +132,11 @@ impl MergedTables {
         }
         snapshot.scan(&Section::Deferred.prefix(), &mut |key, stamp| scratch.put(key, stamp));
         if is_sound && has_read_all { Ok(()) } else { Err(OpenError::Damaged("checkpoint")) }
+    }
+
+    /// Whether they have the edits that `batch` encloses.
+    pub fn have_edits_of(&self, batch: &Batch) -> bool {
+        Enclosure::read(&batch.edits).is_ok_and(|it| self.seen.covers(&it.dots()))
     }
 
     fn put(&mut self, page: &Catalog, scratch: &mut dyn Storage) {

@@ -126,11 +126,13 @@ impl Edits {
         self.after_counts.among(self.seen()).difference(&theirs.seen)
     }
 
-    pub fn missing(&self, theirs: &Holdings, io: &mut Io) -> Portion {
+    /// The peer `is_tied` if it may lack a tie, and so the totals that go with any of the edits.
+    pub fn missing(&self, theirs: &Holdings, is_tied: bool, io: &mut Io) -> Portion {
         let lacking = self.seen().difference(&theirs.seen);
         let found = self.log.find(&lacking, self.transfer_page_bytes(), io.disk);
         // A page of logged edits shows at once, and totals come only with the last.
-        match found.filter(|it| !it.has_more || self.after_counts.among(&lacking).is_empty()) {
+        let may_page = || !is_tied && self.after_counts.among(&lacking).is_empty();
+        match found.filter(|it| !it.has_more || may_page()) {
             Some(it) if it.has_more => Portion { page: Some(Page::Logged(it.edits)), last: None },
             Some(it) => Portion { page: None, last: Some(Missing::Logged(it.edits)) },
             None => {

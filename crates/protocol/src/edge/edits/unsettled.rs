@@ -192,9 +192,20 @@ impl Unsettled {
         self.files.overflow(self.bytes_max)
     }
 
-    /// Those of the `safe` edits, and the files, that some edge may lack and [`Self::encrypt`] does not give.
-    pub fn overflow(&self, safe: &DotSet, restoration: u64, io: &Io) -> Option<Overflow> {
+    /// Those of the `safe` edits, and the files, that some edge may lack and [`Self::encrypt`] does not give, or that are `withheld`.
+    pub fn overflow(
+        &self,
+        safe: &DotSet,
+        withheld: &DotSet,
+        restoration: u64,
+        io: &Io,
+    ) -> Option<Overflow> {
         let mut dots = safe.difference(&self.settled).difference(&self.kept);
+        // In a calm cluster, one small edit must not have every device fetch a basis.
+        let withheld = withheld.difference(&self.settled);
+        if !withheld.is_empty() {
+            dots.merge(&withheld.difference(&self.spreading(io)));
+        }
         // A small cluster need not wait for calm rounds to know that an import has arrived everywhere.
         let has_them = |edge: &EdgeId| io.links.confirmations.has_edits(*edge, &dots);
         if !dots.is_empty() && self.everyone.as_ref().is_some_and(|all| all.iter().all(has_them)) {

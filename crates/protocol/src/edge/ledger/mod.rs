@@ -29,7 +29,7 @@ pub use book::inventory::{StoredForm, StoredRun, stored_runs};
 use book::{Book, CHECKPOINT_MS, marks::Marks, pending_log::PendingLog, slice::Slice};
 
 pub(crate) use book::pending_log::parse_key as parse_batch_key;
-pub(super) use book::pending_log::{store_if_new, stored_batches};
+pub(super) use book::pending_log::{store_restored, stored_batches};
 pub use loss::doubts::{CellInDoubt, Doubts};
 
 use loss::sealing::Seal;
@@ -85,8 +85,6 @@ pub(super) struct Ledgers {
     barrier: Barrier,
     /// The batches that are not folded until a stand-in has them.
     awaiting_stand_in: BTreeSet<BatchId>,
-    /// Of the batches that the present message has brought.
-    enclosed_edits: Vec<bytes::Bytes>,
     merging: Merging,
     /// The lone batches that the tree has and no book does: of books that are gone.
     former: Withheld,
@@ -285,10 +283,10 @@ impl Ledgers {
         let is_alone =
             book.is_some_and(|it| it.mates.iter().all(|&m| !io.links.is_alive(m, io.now)));
         let stand_in_at = is_lone.then_some(io.now + if is_alone { 0 } else { DETOUR_MS });
-        self.pending.insert(batch, admitted.unwrap_or_default(), stand_in_at, io.disk);
-        if from.is_some() && !batch.edits.is_empty() {
-            self.enclosed_edits.push(batch.edits.clone());
+        if !batch.edits.is_empty() && (from.is_some() || book.is_none()) {
+            self.pending.begin_wait(id);
         }
+        self.pending.insert(batch, admitted.unwrap_or_default(), stand_in_at, io.disk);
         self.admit_to_barrier(id, from, io);
         let Some(book) = self.books.get_mut(&id.ledger) else {
             self.carry(id, io.now + if from.is_some() { 0 } else { RETRY_MS }, io);
@@ -442,11 +440,6 @@ impl Ledgers {
     pub fn standing(&self, id: BatchId, forked: bool) -> Option<Standing> {
         let retained = self.tuning.retained_updates;
         self.books.get(&id.ledger).map(|book| book.standing(id, forked, retained))
-    }
-
-    /// The edits in the batches that other edges have sent. They must be committed in this transaction.
-    pub fn take_enclosed_edits(&mut self) -> Vec<bytes::Bytes> {
-        std::mem::take(&mut self.enclosed_edits)
     }
 
     pub fn take_answers(&mut self) -> Answers {

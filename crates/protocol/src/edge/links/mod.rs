@@ -7,6 +7,7 @@ mod confirmations;
 mod neighbours;
 mod parcels;
 mod silences;
+mod ties;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use driftwood_wire::{Features, edge::Feature};
 pub(super) use neighbours::Neighbours;
 use parcels::Parcels;
 pub(super) use silences::{Silences, Silent};
+pub(super) use ties::{TieNews, Ties};
 pub(super) use window::Places;
 use window::Window;
 
@@ -59,6 +61,7 @@ pub(super) struct Links {
     detour_ms: Millis,
     peers: BTreeMap<EdgeId, Peer>,
     pub confirmations: Confirmations,
+    pub ties: Ties,
     parcels: Parcels,
     outputs: Vec<Output>,
     /// The peers whose answers to this turn some client waits for.
@@ -123,6 +126,7 @@ impl Links {
             detour_ms: DETOUR_MS,
             peers: BTreeMap::new(),
             confirmations: Confirmations::default(),
+            ties: Ties::default(),
             parcels: Parcels::new(piece_bytes),
             outputs: Vec::new(),
             pressed: BTreeSet::new(),
@@ -160,6 +164,11 @@ impl Links {
     /// Names this run of the edge.
     pub fn run(&self) -> u64 {
         self.run
+    }
+
+    /// The edges that this run has heard.
+    pub fn peers(&self) -> impl Iterator<Item = EdgeId> + '_ {
+        self.peers.iter().filter(|(_, peer)| peer.run.is_some()).map(|(&edge, _)| edge)
     }
 
     /// The run that was last heard from `edge`.
@@ -224,6 +233,10 @@ impl Links {
         let peer = self.peers.entry(from).or_default();
         if peer.run.is_some_and(|run| run != envelope.run) {
             peer.window.on_new_session();
+            self.ties.on_new_session(from);
+        }
+        if envelope.features.has(Feature::Ties) {
+            self.ties.hear(from, &envelope.ties);
         }
         peer.heard_at = now;
         peer.window.note_received(envelope.places, bytes, now);
@@ -356,7 +369,8 @@ impl Links {
         let window = &mut self.peers.entry(to).or_default().window;
         let places = window.places();
         let (run, era, features) = (self.run, self.era, wire::features());
-        let bytes = Envelope { run, era, features, places, message, resting }.encode();
+        let ties = self.ties.tell(to);
+        let bytes = Envelope { run, era, features, places, message, resting, ties }.encode();
         match topic {
             Some(topic) if bytes.len() > whole_bytes => self.parcels.park(to, topic, bytes),
             _ => {

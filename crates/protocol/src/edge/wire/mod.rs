@@ -19,16 +19,16 @@ use prost::Message as _;
 
 use super::{
     Edge,
-    links::Places,
+    links::{Places, TieNews},
     message::{Envelope, Message},
 };
 use crate::{
     PROTOCOL_VERSION, WireError,
-    wire::fields::{read, write},
+    wire::fields::{defaulted, read, write},
 };
 
 /// What this release announces in every message.
-const FEATURES: &[Feature] = &[Feature::RisesV1, Feature::BookCopies];
+const FEATURES: &[Feature] = &[Feature::RisesV1, Feature::BookCopies, Feature::Ties];
 
 pub(super) struct Decoded {
     pub envelope: Envelope,
@@ -73,6 +73,8 @@ impl Envelope {
             resting: write(&self.resting),
             subtree_evidence: Vec::new(),
             shares: Vec::new(),
+            ties: defaulted::write(&self.ties.named),
+            confirmed_ties: defaulted::write(&self.ties.confirmed),
             message: write(&self.message),
         };
         let mut bytes = Vec::with_capacity(1 + proto.encoded_len());
@@ -88,13 +90,16 @@ impl Envelope {
         // prost skips unknown fields without a word, and what is left is then shorter.
         let has_unknown_fields = proto.encoded_len() < body_bytes;
         let proto::Envelope { run, era, sent, received, features, resting, message, .. } = proto;
+        let (named, confirmed) =
+            (defaulted::read(proto.ties)?, defaulted::read(proto.confirmed_ties)?);
+        let ties = TieNews { named, confirmed };
         let message = match read(message) {
             Err(WireError::Unknown) => Message::Unknown,
             known => known?,
         };
         let (places, features) = (Places { sent, received }, Features(features));
         let resting = read(resting)?;
-        let envelope = Self { run, era, features, message, places, resting };
+        let envelope = Self { run, era, features, message, places, resting, ties };
         Ok(Decoded { envelope, has_unknown_fields })
     }
 }

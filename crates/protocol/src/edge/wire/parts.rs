@@ -41,7 +41,7 @@ fields!(Answer => proto::Answer {
     nonce, disk_incarnation, forebears, has_more_forebears, charter, edits, totals, bounds: needed,
     ledgers, roll_call: needed, disk_incarnations: maybe_opaque, credit: needed, is_caught_up,
     vouches, absences, carried, has_third_copies, next_carried, summaries,
-    after_counts: defaulted, after_bounds: defaulted, lasting_notes,
+    after_counts: defaulted, after_bounds: defaulted, ties: defaulted, lasting_notes,
 } unused { proofs });
 fields!(Revision => proto::Revision { disk_incarnation, number });
 fields!(Credit => proto::Credit { hops, is_founding });

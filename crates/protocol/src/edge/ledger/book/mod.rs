@@ -11,6 +11,7 @@ pub(super) mod marks;
 pub(super) mod pending_log;
 pub(super) mod slice;
 pub(super) mod totals;
+mod waiting;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -402,6 +403,9 @@ impl Book {
         disk: &mut dyn Storage,
     ) -> bool {
         let id = batch.id;
+        if pending.is_waiting(id) {
+            return false;
+        }
         let fresh =
             pending.get(id).map(|held| self.lacking(id.writer, &held.admitted)).unwrap_or_default();
         let runs = fresh.with(&self.uncounted_twins((id, updates), &fresh, pending, disk));

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     EdgeId, LedgerId, Millis, OpenError, Storage, Updates, WriterId,
     batch::{Batch, BatchId},
+    edge::{edits::Enclosure, links::Session},
     ranges::Runs,
     storage::{Space, require},
     stored,
@@ -34,6 +35,16 @@ pub(in crate::edge::ledger) struct PendingLog {
     unsaved_copies: Vec<BatchId>,
     /// For each ledger, the sum of its batches' weights.
     weights_bytes: BTreeMap<LedgerId, usize>,
+    /// The batches that [wait](crate::edge::waiting) to be counted.
+    waiting: BTreeMap<BatchId, Wait>,
+}
+
+#[derive(Default)]
+pub(in crate::edge::ledger) struct Wait {
+    /// The carrier that has asked for the batch's totals.
+    pub inquirer: Option<(EdgeId, Session)>,
+    /// A mate that has counted it.
+    pub counted_at: Option<EdgeId>,
 }
 
 struct Lone {
@@ -80,7 +91,7 @@ impl Held {
 #[derive(Serialize, Deserialize)]
 pub(in crate::edge::ledger) struct Header {
     chain: u32,
-    /// [`IS_COPY`], [`IS_LATE`] and [`HAS_TURN`].
+    /// [`IS_COPY`], [`IS_LATE`], [`HAS_TURN`] and [`IS_WAITING`].
     flags: u8,
     admitted: Runs,
 }
@@ -91,6 +102,8 @@ const IS_COPY: u8 = 1;
 const IS_LATE: u8 = 2;
 /// So is a number that follows those.
 const HAS_TURN: u8 = 4;
+/// The batch is not to be counted yet.
+const IS_WAITING: u8 = 8;
 
 struct Record {
     header: Header,
@@ -111,6 +124,9 @@ impl PendingLog {
                     let is_copy = flags & IS_COPY != 0;
                     let is_copy = is_copy || copied.contains(&batch.id);
                     pending.index(&batch, record.len(), admitted, (!is_copy).then_some(now));
+                    if flags & IS_WAITING != 0 {
+                        pending.begin_wait(batch.id);
+                    }
                 }
                 None => result = Err(OpenError::Damaged("batch")),
             }
@@ -130,6 +146,30 @@ impl PendingLog {
         self.store(batch, disk);
     }
 
+    /// Keeps the batch that is inserted next from being counted.
+    pub fn begin_wait(&mut self, id: BatchId) {
+        self.waiting.insert(id, Wait::default());
+    }
+
+    /// Lets a batch be counted. Returns the carrier that has asked for its totals meanwhile.
+    pub fn end_wait(&mut self, batch: &Batch, disk: &mut dyn Storage) -> Option<(EdgeId, Session)> {
+        let wait = self.waiting.remove(&batch.id)?;
+        self.store(batch, disk);
+        wait.inquirer
+    }
+
+    pub fn wait_mut(&mut self, id: BatchId) -> Option<&mut Wait> {
+        self.waiting.get_mut(&id)
+    }
+
+    pub fn is_waiting(&self, id: BatchId) -> bool {
+        self.waiting.contains_key(&id)
+    }
+
+    pub fn waiting(&self, ledger: LedgerId) -> impl Iterator<Item = (&BatchId, &Wait)> {
+        self.waiting.range(BatchId::first_of(ledger)..).take_while(move |it| it.0.ledger == ledger)
+    }
+
     /// Stores which of a batch's updates a book has admitted.
     pub fn set_admitted(&mut self, id: BatchId, admitted: Runs, disk: &mut dyn Storage) {
         if let Some(held) = self.held.get_mut(&id).filter(|held| held.admitted != admitted)
@@ -143,6 +183,7 @@ impl PendingLog {
     fn store(&self, batch: &Batch, disk: &mut dyn Storage) {
         let admitted = self.get(batch.id).map(|held| held.admitted.clone()).unwrap_or_default();
         let flags = if self.is_lone(batch.id) { 0 } else { IS_COPY };
+        let flags = if self.is_waiting(batch.id) { flags | IS_WAITING } else { flags };
         let header = Header { chain: batch.chain, flags, admitted };
         disk.put(
             &key(batch.id),
@@ -151,7 +192,7 @@ impl PendingLog {
     }
 
     fn index(&mut self, batch: &Batch, bytes: usize, admitted: Runs, stand_in_at: Option<Millis>) {
-        let (id, has_edits) = (batch.id, !batch.edits.is_empty());
+        let (id, has_edits) = (batch.id, Enclosure::has_edits(batch));
         let place = stand_in_at.map(|at| {
             self.lone.insert(self.taken, Lone { id, try_at: at, tries: 0 });
             self.taken += 1;
@@ -181,6 +222,7 @@ impl PendingLog {
     /// Lets go of a folded batch. It stays on disk until [`Self::erase`].
     pub fn remove(&mut self, id: BatchId) -> Option<Held> {
         self.confirm_copy(id);
+        self.waiting.remove(&id);
         let held = self.held.remove(&id)?;
         *self.weights_bytes.entry(id.ledger).or_default() -= held.weight_bytes;
         Some(held)
@@ -303,7 +345,11 @@ impl PendingLog {
     pub fn replace(&mut self, parts: &[BatchId], merged: &Batch, disk: &mut dyn Storage) {
         let first = parts.iter().filter_map(|&id| self.get(id)?.place).min();
         let Some((place, lone)) = first.and_then(|it| self.lone.remove_entry(&it)) else { return };
+        let is_waiting = parts.iter().any(|&id| self.is_waiting(id));
         let held = Vec::from_iter(parts.iter().filter_map(|&id| self.remove(id)));
+        if is_waiting {
+            self.begin_wait(merged.id);
+        }
         parts.iter().for_each(|&id| Self::erase(id, disk));
         let admitted = held.iter().flat_map(|it| it.admitted.iter()).collect();
         self.index(merged, merged.bytes(), admitted, None);
@@ -380,9 +426,14 @@ pub(in crate::edge) fn stored_batches(disk: &mut dyn Storage) -> Result<Vec<Batc
 }
 
 /// Puts a batch on the disk of an edge that is not running, as a client's that no book has counted.
-pub(in crate::edge) fn store_if_new(batch: &Batch, disk: &mut dyn Storage) {
-    if disk.get(&key(batch.id)).is_none() {
-        PendingLog::default().insert(batch, Runs::default(), Some(0), disk);
+/// It `waits` if the disk's tables lack its edits. One that is there already stays, unless it encloses something.
+pub(in crate::edge) fn store_restored(batch: &Batch, waits: bool, disk: &mut dyn Storage) {
+    if disk.get(&key(batch.id)).is_none() || !batch.edits.is_empty() {
+        let mut pending = PendingLog::default();
+        if waits {
+            pending.begin_wait(batch.id);
+        }
+        pending.insert(batch, Runs::default(), Some(0), disk);
     }
 }
 

@@ -27,6 +27,8 @@ impl Ledgers {
 
     fn is_under_way(&self, id: BatchId) -> bool {
         self.pending.get(id).is_some_and(|_| match self.books.get(&id.ledger) {
+            // It may be waiting for this very roll call, and is in no total.
+            Some(_) if self.pending.is_waiting(id) => false,
             // A muted book has not published the batch, and a device must not be told that it is lost.
             Some(book) => !book.is_destroyed() || book.is_muted(),
             None => self.exists(id.ledger),

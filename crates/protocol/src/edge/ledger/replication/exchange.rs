@@ -108,8 +108,10 @@ impl Ledgers {
         io: &mut Io,
     ) {
         let mut holdings = Vec::new();
-        for holding in
-            offers.iter().filter_map(|o| self.consider(from, o, tree, io)).collect::<Vec<_>>()
+        for holding in offers
+            .iter()
+            .filter_map(|o| self.consider(from, session, o, tree, io))
+            .collect::<Vec<_>>()
         {
             match holding.totals {
                 Some(_) => io.links.send_totals(from, Message::Have(session, vec![holding])),
@@ -124,6 +126,7 @@ impl Ledgers {
     fn consider(
         &mut self,
         from: EdgeId,
+        session: Session,
         offer: &Offered,
         tree: &mut Tree,
         io: &mut Io,
@@ -145,11 +148,9 @@ impl Ledgers {
                 if let Offered::Admitted((_, runs)) = offer {
                     self.admit(from, batch.id, runs, tree, io);
                 }
-                let shows_it = |book: &Book| {
-                    book.is_publishing() && !book.awaits_its_past() && !book.wants_summary()
-                };
                 let is_answered = matches!(offer, Offered::Inquiry(_))
-                    && self.books.get(&batch.id.ledger).is_some_and(shows_it);
+                    && self.shows_counts_of(batch.id.ledger)
+                    && !self.put_off_inquiry(batch.id, (from, session));
                 let totals = is_answered.then(|| {
                     let under_seal = self.runs_under_seal(batch.id, &updates, &mut tree.cells);
                     in_doubt = self.runs_in_doubt(batch.id, &under_seal);
@@ -220,6 +221,11 @@ impl Ledgers {
                 self.served_until.insert(id.ledger, io.now + DETOUR_MS);
             }
             let Some(standing) = standing else { continue };
+            if let Some(wait) = self.pending.wait_mut(id)
+                && standing.applied.run().covers(id.run())
+            {
+                wait.counted_at = Some(from);
+            }
             if totals.is_some() {
                 self.answers.standings.push((id, standing));
                 self.answers.in_doubt.push((id, holding.in_doubt.clone()));

@@ -1,7 +1,10 @@
 //! Read tokens, with which a client's reads never go backward though it changes edges.
 
+mod adds;
+
 use std::collections::BTreeMap;
 
+pub(crate) use adds::Adds;
 use bytes::Bytes;
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
@@ -37,6 +40,9 @@ pub(crate) struct More {
     /// Follows the rest, since release 0.1.0 does not know it.
     #[serde(skip)]
     pub alternatives: Alternatives,
+    /// Follow those, since release `c662031f` does not know them.
+    #[serde(skip)]
+    pub adds: Adds,
 }
 
 /// Other ways to tell that a token is reached. An edge that ignores them only refuses more.
@@ -79,13 +85,24 @@ impl ReadToken {
         self.totals.is_some() || self.more.batch.is_some() || self.levels.values().any(|&it| it > 0)
     }
 
+    /// Has it stand for the adds of `other` too, on top of its own. An edge that has reached both may
+    /// not have reached that. Says whether any sum has changed.
+    pub fn add_up(&mut self, other: &Self) -> bool {
+        let before = self.more.adds.sums();
+        self.more.adds.join(&other.more.adds);
+        self.more.adds.sums() != before
+    }
+
     /// The token as bytes, whose length does not depend on its totals.
     pub fn encode(&self) -> Bytes {
         let padding = vec![0; stored::padding_for(self.levels.values().copied())];
         let more = (*self.more != More::default())
             .then(|| (stored::encode(&self.more), stored::encode(&self.more.alternatives)));
         let (more, alternatives) = more.unwrap_or_default();
-        [stored::encode(self), more, alternatives, padding.into()].concat().into()
+        let adds = (!more.is_empty()).then(|| stored::encode(&self.more.adds));
+        [stored::encode(self), more, alternatives, adds.unwrap_or_default(), padding.into()]
+            .concat()
+            .into()
     }
 
     /// Reads what [`Self::encode`] wrote.
@@ -95,9 +112,14 @@ impl ReadToken {
             let (more, rest) = stored::decode_front(rest)?;
             token.more = more;
             if rest.iter().any(|&byte| byte != 0) {
-                token.more.alternatives = stored::decode_padded(rest)?;
+                let (alternatives, rest) = stored::decode_front(rest)?;
+                token.more.alternatives = alternatives;
+                if rest.iter().any(|&byte| byte != 0) {
+                    token.more.adds = stored::decode_padded(rest)?;
+                }
             }
         }
-        if token.levels.len() <= Self::LEVELS_MAX { Ok(token) } else { Err(WireError::Malformed) }
+        let fits = token.levels.len() <= Self::LEVELS_MAX && token.more.adds.fits();
+        if fits { Ok(token) } else { Err(WireError::Malformed) }
     }
 }

@@ -1,0 +1,58 @@
+//! The books' part in batches that [wait](crate::edge::waiting) to be counted.
+
+use bytes::Bytes;
+
+use super::pending_log::PendingLog;
+use crate::{
+    EdgeId, LedgerId, Storage,
+    batch::BatchId,
+    edge::{
+        Io,
+        ledger::{Ledgers, Offered},
+        links::Session,
+        tree::Tree,
+    },
+};
+
+impl Ledgers {
+    /// Those of its own ledgers, each with a mate that has counted it, if one has.
+    pub fn waiting(&self) -> Vec<(BatchId, Option<EdgeId>)> {
+        let waiting = self.books.keys().flat_map(|&ledger| self.pending.waiting(ledger));
+        waiting.map(|(&id, wait)| (id, wait.counted_at)).collect()
+    }
+
+    /// Notes that a carrier has asked for the totals of a batch, if that waits. Says whether it does.
+    pub(in crate::edge::ledger) fn put_off_inquiry(
+        &mut self,
+        id: BatchId,
+        inquirer: (EdgeId, Session),
+    ) -> bool {
+        self.pending.wait_mut(id).map(|it| it.inquirer = Some(inquirer)).is_some()
+    }
+
+    pub fn enclosed_in(id: BatchId, disk: &mut dyn Storage) -> Option<Bytes> {
+        PendingLog::load(id, disk).map(|batch| batch.edits)
+    }
+
+    /// Whether this edge keeps `ledger`, and its totals rise by what it counts there.
+    pub fn shows_counts_of(&self, ledger: LedgerId) -> bool {
+        let book = self.books.get(&ledger);
+        book.is_some_and(|it| it.is_publishing() && !it.awaits_its_past() && !it.wants_summary())
+    }
+
+    /// Counts and shows a batch if it waits, and answers the carrier that has asked for its totals meanwhile.
+    pub fn count_waiting(&mut self, id: BatchId, tree: &mut Tree, io: &mut Io) {
+        let Some(book) = self.books.get_mut(&id.ledger).filter(|_| self.pending.is_waiting(id))
+        else {
+            return;
+        };
+        let Some((batch, updates)) = PendingLog::load_updates(id, io.disk) else { return };
+        let inquirer = self.pending.end_wait(&batch, io.disk);
+        book.count(&batch, &updates, &mut self.pending, tree, io.disk);
+        self.reflect(id, &updates, tree);
+        if let Some((carrier, session)) = inquirer {
+            self.on_offer(carrier, session, vec![Offered::Inquiry(batch)], tree, io);
+        }
+        self.fold(id, tree, io);
+    }
+}
