@@ -63,6 +63,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 
 **In a game**
 - [sdks](sdks.md): events are fetched, never called back; and the library's size
+- [javascript](javascript.md): one sync loop without IO, tabs that share a device, and the size of the module
 
 **Speed**
 - [performance](figures/performance.md), [scale](figures/scale.md): the series of measurements behind the current figures
