@@ -35,7 +35,7 @@ pub fn build() -> Result<PathBuf> {
         cargo("rustc --profile small --package driftwood-javascript --crate-type cdylib");
     shell::run(with_small_sqlite(&mut build))?;
     let addon = library.with_file_name(format!("{DLL_PREFIX}driftwood_javascript{DLL_SUFFIX}"));
-    shell::run(cargo("run --bin bundle --").args([&library, &addon, &npm::build()?, &out]))?;
+    shell::run(cargo("run --bin bundle --").args([&library, &out, &npm::build()?, &addon]))?;
     let size_mb = fs::metadata(library)?.len() as f64 / 1e6;
     eprintln!("\nThe SDKs are in {}. The stripped library is {size_mb:.2} MB.", out.display());
     Ok(out)
