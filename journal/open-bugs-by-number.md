@@ -6,7 +6,7 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 |---|---|---|---|
 | 1 to 10, 15, 18, 19: "current" | 1, 6 to 10, 18; 5 and 15 in part, by reading | 2, 19 | [current](bugs/current-while-lacking-counts.md) |
 | 3, 4, 11 to 14, 16, 17, 81, 82: sums, and the stall | 11, and 16 at its own load. The restated promises end 3, 4, 13, 14, 81 and 82 | 12; 17 was not tried | [promises](fewer-promises-about-counts.md), [late edges](doing-less-when-late.md) |
-| 20 to 26: a write lacks its past | 20, for new files; 21 for a batch that the edge has taken | 21 across a partition; 22 to 26 were not begun | [files](bugs/files-and-copies.md) |
+| 20 to 26: a write lacks its past | 20, for new files; 21 for a batch that the edge has taken | 22 to 26 were not begun | [files](bugs/files-and-copies.md) |
 | 27 to 35: SQL files | 27 to 32 | 33 to 35 | the same |
 | 36 to 47: clocks and connectors | 37, 40, 41, 43 to 47; 36 and 42 are reported | 38 | [connectors](connectors-that-guessed.md) |
 | 39, 48 to 56, 66, 67: phones | 48 to 54; 39 within a boot; 66 and 67 for copied files and booted images; 67 for one unseen rollback | 55, 56; 66 for an unseen rollback; 66 and 67 for a running clone | [phones](bugs/what-a-phone-keeps.md), [going back](bugs/phones-that-go-back.md) |
@@ -28,10 +28,11 @@ An independent check read the documents, and looked for one behaviour that is ri
 |---|---|
 | 29 over HTTP; 39 offline across a reboot; 55 for unlisted rows; 81 | Forced |
 | 2 | Not forced: an edge could say "not current" while any edge is silent. One dead edge then takes *current* from all, so the check would call it a choice |
-| 21 | Not forced: edges' writes to sets could have dots |
+| 21 | Forced, said a second check: of a concurrent insert and remove, one has no effect under any rule |
+| Old machines cannot stop; seven or more of `c662031f`'s CAs | Forced |
 | 66, a running clone | Not forced: each write could have a random name, on three keepers for good. It is listed as a choice, and 67 as a known issue |
 | 73 | Not forced: unrelated restores could stay unordered |
-| 74 | Forced only for a rollback of every file. A second synced file would show the rest |
+| 74 | Forced for what is left of it on edges |
 
 ## The branch that was lost
 
