@@ -33,6 +33,8 @@ The stored permits are gone, since a keeper reads them from the batch.
 
 **Cost.** A tied write takes one comparison of totals at each edge, at most 20 a second, and about one a second in a storm. Reports that name it wait that long. This is a bound, and has not been measured under a storm.
 
+On seven real edges with kills, `writes-in-order-show-in-part` failed before and passes now. With three of the seven at `c662031f`, every count came out right, and the old edges showed halves as before.
+
 ## Devices
 
 - **A phone carried an edit past its counts.** It is no longer given such an edit, so the other side treats it as it does a phone beyond 256 KB. To seal the counts with the edit would keep it current, but a token may have only a digest, and a total from a side of two could outlive its writes. In a calm cluster the edit is not reported as overflow once every link has it, or each would have all phones fetch a basis.
