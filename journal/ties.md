@@ -50,7 +50,9 @@ Instead a token lists each add with a total from before it was stamped. Of any a
 
 ## What is left
 
-- **A stamp's priors can count a tied add.** A cut-off edge must show a stamp on top of the total that it was prepared on, and cannot have what that total follows. Without the priors, its own saved add would hide under any total that it knows.
+- **A stamp's priors can count a tied add.** We took that for forced, since a cut-off edge must show a stamp on top of the total that it was prepared on. An independent check showed that it is not: the stamp can name its edge's unsettled ties, and carry a second prior from before them.
+  That is not built. An edge that only hears totals does not know which cells a tie has raised, so it would have to keep their earlier totals until the tie is settled.
+  Two shorter ways fail. With no prior, the edge's own saved add hides under any total that it knows. Its own total is no prior either, since that may count an earlier commit of the stamp.
 - **A stamp that rests on absent edits shows its adds first,** since an add shows at once at its own edge.
 - **A roll call does not wait for a batch that waits,** or each would wait for the other. If the committing edge loses its disk just then, a device that it had sent the count is reset, though the add counts a moment later.
 - Only a token's last 64 adds add up.
