@@ -103,9 +103,13 @@ impl World {
                     && node.stopped == 0
                     && !node.disk.is_full
                     && node.turn_ms + node.commit_ms <= TURN_MAX_MS
-                    && node.troubled_until.max(node.thawed_at) <= since
+                    && node.troubled_until.max(node.thawed_at).max(node.slow_until) <= since
             });
-            other == id || *has_run && routes.iter().flatten().all(|&&until| until <= self.now)
+            let is_between = |route| route == (from, other) || route == (other, from);
+            other == id
+                || *has_run
+                    && routes.iter().flatten().all(|&&until| until <= self.now)
+                    && self.network.delayed_from(is_between, since).is_none()
         };
         // Otherwise a mate may have counts that reach this edge by another way, or not at all.
         let is_intact = self.record.disks_lost == 0;

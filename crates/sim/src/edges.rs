@@ -194,10 +194,8 @@ impl World {
     }
 
     fn judge_current(&mut self, id: EdgeId, clock: Millis) -> Result<()> {
-        match self.mix.has_slow_edges {
-            true => self.check_sources(id, clock),
-            false => self.check_currency(id, clock),
-        }
+        self.check_currency(id, clock)?;
+        self.check_sources(id, clock)
     }
 
     pub fn run_edge(&mut self, id: EdgeId) -> Result<()> {
@@ -358,10 +356,8 @@ impl World {
         match Edge::open_tuned(app, charter, id, start, tuning, &mut node.disk, clock) {
             Ok(mut edge) => {
                 edge.set_relay_keys(&RelayKeys::new(["the cluster's secret"]));
-                // Its starting file stands for the rules that a real edge keeps beside its witness.
-                if edge.has_assumed_file() {
-                    edge.recall_rules(&edge.charter().rules(), clock, &mut node.disk);
-                }
+                // This start may have put another first version in the place of an assumed one.
+                node.version.take_if(|it| it.number == 1 && edge.has_assumed_file());
                 let (is_frozen, so_far) = (node.disk.is_full, std::mem::take(&mut node.outage));
                 if is_frozen {
                     edge.begin_outage(so_far);
@@ -455,9 +451,7 @@ impl World {
         let node = &mut self.edges[usize::from(id.0)];
         if let Some(process) = &mut node.process {
             process.shown.note(id, reading.shared_by(&process.edge), &self.record, now);
-            if self.mix.has_slow_edges {
-                process.sights.note(id, &process.edge, &self.record, now);
-            }
+            process.sights.note(id, &process.edge, &self.record, now);
         }
         node.reading.advance(reading).with_context(|| format!("edge {id}"))?;
         if let Some(process) = node.process.as_ref().filter(|_| node.is_damaged || !node.was_whole)

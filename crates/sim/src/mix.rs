@@ -125,7 +125,8 @@ impl Mix {
     /// The cluster and the clients that `seed` draws, without its faults.
     pub fn calm(seed: u64) -> Self {
         let (weather, tuning) = (Weather::CALM, Tuning::default());
-        Self { faults: Vec::new(), weather, tuning, is_calm: true, ..Self::draw(seed) }
+        let mix = Self { has_slow_edges: false, ..Self::draw(seed) };
+        Self { faults: Vec::new(), weather, tuning, is_calm: true, ..mix }
     }
 
     /// Mates fold without an absent keeper at once, and mostly no phone keeps a third copy. What
@@ -278,10 +279,6 @@ impl Mix {
         Self { has_slow_edges: true, ..self }
     }
 
-    pub fn has_waves(&self) -> bool {
-        self.tuning.busy_totals < Tuning::default().busy_totals
-    }
-
     /// The same, with a tree of two or three levels. Its edges are always busy, or now and then.
     pub fn with_waves(mut self, seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(seed.rotate_left(24));
@@ -333,6 +330,7 @@ impl Mix {
             },
             ..Self::quiet(edges)
         };
+        mix.has_slow_edges = rng.random_bool(0.25);
         mix.tuning.lone_bytes = mix.tuning.log_bytes / 10;
         mix.tuning.piece_bytes = mix.tuning.piece_bytes.min(mix.tuning.page_bytes);
         mix

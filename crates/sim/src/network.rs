@@ -41,6 +41,8 @@ pub(super) struct Network {
     pub heard_at: BTreeMap<Route, Millis>,
     /// Routes that lose every message of more than so many bytes.
     pub chokes: BTreeMap<Route, usize>,
+    /// Routes that lose every message which the function picks.
+    pub filters: BTreeMap<Route, fn(&Bytes) -> bool>,
     /// Routes on which a script holds messages back.
     pub held: BTreeMap<Route, Vec<Bytes>>,
     /// When the last message on each route that was lost or late can no longer turn up.
@@ -140,6 +142,7 @@ impl World {
             let arrival = || Event::Message(route, message.clone());
             !self.network.is_cut(route)
                 && self.network.chokes.get(&route).is_none_or(|&most| message.len() <= most)
+                && self.network.filters.get(&route).is_none_or(|is_lost| !is_lost(message))
                 && self.queue(route, message.len()).is_some_and(|ms| {
                     let ms = ms + self.network.delay_ms(route);
                     self.drawing_from(Source::Link(route), |world| world.travel_after(ms, arrival))

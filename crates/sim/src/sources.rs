@@ -1,13 +1,15 @@
-//! The judge of "current" among slow edges, which goes beyond [mates](super::currency) and lost disks. After each turn in which an edge would call a page or a
-//! list current, both must have what other edges had five seconds before.
+//! The judge of "current" beyond [mates](super::currency), and after lost disks. After each turn in which an edge
+//! would call a page or a list current, both must have what other edges had five seconds before.
 //!
 //! | Owed | If |
 //! |---|---|
 //! | A member's edits, and the safe adds that a mate had counted | The link to it works |
-//! | The safe adds that any keeper on its side had counted, summed over the ledgers | The links form a side, and no disk has been lost since before they did |
-//! | The same, for each ledger by itself | The links form a side |
+//! | The safe adds that any keeper on its side had counted, summed over the ledgers | The links form a side |
 //!
 //! The edge's own faults excuse nothing. An edge that is so slow that it may seem silent is on no side.
+//!
+//! Cost: to find what is excused takes a look at every pair of edges. So that is done only for an edge that
+//! lacks something of the [`Ceiling`], and in small clusters with slow edges, whose tests count how much is not excused.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -32,12 +34,23 @@ pub(super) const TURN_MAX_MS: Millis = 1000;
 const GREETING_MS: Millis = 2000;
 /// In a cluster of up to so many keepers, each is linked to all.
 const MESH_MAX: usize = 9;
-/// In a tall tree, or in waves, a count that is held up between keepers may be so much older.
-const SLACK_MS: Millis = 1600;
+/// How long a ceiling lasts.
+const CEILING_MS: Millis = 800;
 
 /// What one run of an edge has had in the last few seconds. Oldest first.
 #[derive(Default)]
-pub(super) struct Sights(VecDeque<Sight>);
+pub(super) struct Sights {
+    recent: VecDeque<Sight>,
+    /// It has all of the ceiling that lasts until then.
+    is_clear_until: Millis,
+}
+
+/// At least what any edge may be owed for a while, whatever its links.
+#[derive(Default)]
+pub(super) struct Ceiling {
+    until: Millis,
+    debt: Debt,
+}
 
 type Counts = BTreeMap<Place, Level>;
 
@@ -61,7 +74,8 @@ struct Debt {
 impl Sights {
     pub fn note(&mut self, seat: EdgeId, edge: &Edge, record: &Record, now: Millis) {
         let mut counts = BTreeMap::new();
-        for ledger in edge.charter().layout.ledgers_of(seat).filter(|_| !edge.is_catching_up()) {
+        let ledgers = edge.charter().layout.ledgers_of(seat);
+        for ledger in ledgers.filter(|&it| !edge.is_catching_up() && edge.publishes(it)) {
             let held = record.claims_for(ledger).filter(|it| {
                 matches!(it.effect, Effect::Adds(..))
                     && it.safe_at.is_some()
@@ -81,18 +95,23 @@ impl Sights {
         }
         let [edits, edits_for_devices] =
             [edge.replica(), edge.replica_for_devices()].map(|it| it.catalog().seen().clone());
-        self.0.push_back(Sight { at: now, edits, edits_for_devices, counts });
-        while self.0.get(1).is_some_and(|it| it.at + FRESH_MS + SLACK_MS <= now) {
-            self.0.pop_front();
+        self.recent.push_back(Sight { at: now, edits, edits_for_devices, counts });
+        while self.recent.get(1).is_some_and(|it| it.at + FRESH_MS <= now) {
+            self.recent.pop_front();
         }
     }
 
     fn at(&self, time: Millis) -> Option<&Sight> {
-        self.0.iter().rfind(|it| it.at <= time)
+        self.recent.iter().rfind(|it| it.at <= time)
     }
 }
 
 impl Debt {
+    fn add_edits(&mut self, sight: &Sight) {
+        self.edits.merge(&sight.edits);
+        self.edits_for_devices.merge(&sight.edits_for_devices);
+    }
+
     fn add_counts(&mut self, sight: &Sight, is_owed: impl Fn(LedgerId) -> bool) {
         for (&ledger, counts) in sight.counts.iter().filter(|it| is_owed(*it.0)) {
             let most = self.counts.entry(ledger).or_default();
@@ -128,11 +147,41 @@ impl Debt {
 }
 
 impl World {
+    /// Whether `id` has all that it could be owed.
+    fn is_above_suspicion(&mut self, id: EdgeId) -> bool {
+        let now = self.now;
+        if self.mix.has_slow_edges && self.edges.len() <= MESH_MAX {
+            return false;
+        }
+        if self.ceiling.until <= now {
+            let (until, mut debt) = (now + CEILING_MS, Debt::default());
+            let processes = self.edges.iter().filter_map(|node| node.process.as_ref());
+            let sights = processes.flat_map(|it| &it.sights.recent);
+            for sight in sights.filter(|it| it.at + FRESH_MS <= until) {
+                debt.add_edits(sight);
+                debt.add_counts(sight, |_| true);
+            }
+            self.ceiling = Ceiling { until, debt };
+        }
+        let Some(process) = &mut self.edges[usize::from(id.0)].process else { return true };
+        if now < process.sights.is_clear_until {
+            return true;
+        }
+        let is_clear = self.ceiling.debt.check(&process.edge, true).is_ok();
+        if is_clear {
+            process.sights.is_clear_until = self.ceiling.until;
+        }
+        is_clear
+    }
+
     pub fn check_sources(&mut self, id: EdgeId, clock: Millis) -> Result<()> {
+        if self.edge(id).is_none_or(|it| !it.is_current(clock)) || self.is_above_suspicion(id) {
+            return Ok(());
+        }
         let Some((edge, since)) = self.edge(id).zip(self.now.checked_sub(FRESH_MS)) else {
             return Ok(());
         };
-        if edge.is_catching_up() || self.ghost.is_some() || !edge.is_current(clock) {
+        if edge.is_catching_up() || self.ghost.is_some() {
             return Ok(());
         }
         let layout = &edge.charter().layout;
@@ -148,26 +197,20 @@ impl World {
             if let Some(sight) = sight(other, since).filter(|_| is_member)
                 && self.is_linked(id, other)
             {
-                debt.edits.merge(&sight.edits);
-                debt.edits_for_devices.merge(&sight.edits_for_devices);
+                debt.add_edits(sight);
                 debt.add_counts(sight, is_shared);
                 judged.push("current_links_judged");
             }
         }
-        let is_flat = layout.ledgers().len() <= self.mix.tuning.fan_out.into();
-        let has_slack = !is_flat || self.mix.has_waves();
-        let far_since = since.saturating_sub(if has_slack { SLACK_MS } else { 0 });
-        let began = far_since.saturating_sub(self.greeting_ms(TURN_MAX_MS));
+        let began = since.saturating_sub(self.greeting_ms(TURN_MAX_MS));
         let side = (layout.ledgers().len() > 1).then(|| self.side_of(id, began)).flatten();
         // An edge that is alone sends devices no batch that only it is known to have.
         let side = side.filter(|it| it.len() > 1);
-        for sight in side.iter().flatten().filter_map(|&it| sight(it, far_since)) {
+        for sight in side.iter().flatten().filter_map(|&it| sight(it, since)) {
             debt.add_counts(sight, |_| true);
             judged.push("current_sums_judged");
         }
-        // Otherwise a total from outside the side may stand in for some of its adds.
-        let adds_up = side.is_some_and(|it| is_flat || it.len() == layout.edges().count());
-        let outcome = debt.check(edge, adds_up);
+        let outcome = debt.check(edge, side.is_some());
         outcome.map_err(|why| why.context(format!("edge {id} is current at {} ms", self.now)))?;
         if self.record.disks_lost > 0 && !judged.is_empty() {
             judged.push("current_after_a_lost_disk");

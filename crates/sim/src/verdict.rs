@@ -11,7 +11,7 @@ use super::{
     copies::Name,
     days::key_of,
     mix::Weather,
-    record::{Claim, Effect, Place, Probe, Reading},
+    record::{Claim, Effect, Place, Probe, Reading, Record},
     schema::{WIDEST, relation},
     world::World,
 };
@@ -175,14 +175,15 @@ impl World {
         let Some(agreement) = before.filter(is_unchanged) else { return Ok(now.cloned()) };
         for number in 0..self.phones.len() {
             let phone = &self.phones[number];
-            // One that has added to a lost total is reset only after its keeper's next review.
-            let mut wrote = phone.folder.wrote.iter().map(|&it| &self.record.claims[it]);
-            if phone.current_from >= Some(agreement.since)
-                && !wrote.any(|it| self.record.may_be_under_a_lost_total(it))
-            {
+            if phone.current_from >= Some(agreement.since) {
                 // A sync that is still open may have folded some, and not yet brought the counts.
                 let mut on_the_way = phone.on_the_way();
                 on_the_way.extend(phone.were_on_the_way.iter().filter(|_| phone.is_syncing));
+                // An add on top of a lost total is taken back only after its keeper's next review.
+                let Record { claims, .. } = &self.record;
+                let wrote = phone.folder.wrote.iter().copied();
+                on_the_way
+                    .extend(wrote.filter(|&it| self.record.may_be_under_a_lost_total(&claims[it])));
                 self.judge_phone(number, &agreement.reading, &on_the_way).with_context(|| {
                     format!("phone {number} is told that it is current, by edges that agree")
                 })?;

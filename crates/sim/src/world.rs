@@ -24,6 +24,7 @@ use super::{
     record::Record,
     schema::{HAS_DAYS, HAS_EXPORT},
     slices::Models,
+    sources::Ceiling,
     upgrades::Upgrades,
 };
 
@@ -55,6 +56,7 @@ pub(super) struct World {
     pub upgrades: Upgrades,
     pub export: Export,
     pub models: Models,
+    pub ceiling: Ceiling,
     pub calls: BTreeMap<RequestId, Call>,
     /// What happened, for a person to read.
     pub story: Vec<String>,
@@ -135,6 +137,7 @@ impl World {
             upgrades: Upgrades::default(),
             export: Export::default(),
             models: Models::default(),
+            ceiling: Ceiling::default(),
             calls: BTreeMap::new(),
             story: Vec::new(),
             faults: Counts::new(),

@@ -67,7 +67,7 @@ impl Amendments {
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let mut is_restore_unconfirmed = disk.get(&unconfirmed_restore_key()).is_some();
-        let mut is_file_assumed = disk.get(&assumed_file::key()).is_some();
+        let mut is_file_assumed = assumed_file::is_noted(disk)?;
         let versions = match given.versions.current() {
             Some(_) => given.versions.clone(),
             None => Versions::founded(app.clone()),

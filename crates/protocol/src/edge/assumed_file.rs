@@ -10,11 +10,19 @@ use std::sync::Arc;
 use driftwood_flow::{App, RelationId};
 
 use super::{Edge, State, edits::are_stored_edits_of, ledger::stored_batches};
-use crate::{Charter, Stage, Storage, Versions, storage::Space};
+use crate::{Charter, OpenError, Stage, Storage, Versions, storage::Space};
 
 /// It has a record while the disk's file is only assumed.
 pub(super) fn key() -> Vec<u8> {
     Space::Edge.key(&[b"assumed file"])
+}
+
+pub(super) fn is_noted(disk: &mut dyn Storage) -> Result<bool, OpenError> {
+    match disk.get(&key()).as_deref() {
+        None => Ok(false),
+        Some([1]) => Ok(true),
+        Some(_) => Err(OpenError::Damaged("assumed file")),
+    }
 }
 
 /// Puts the `given` versions in place of the assumed file of the `stored` charter, if that loses nothing.

@@ -130,7 +130,7 @@ impl CatchUp {
         self.peers.get(&peer).is_some_and(|it| now < it.rests_until)
     }
 
-    /// As [`Self::request`], for edits that it does not give one by one.
+    /// As [`Self::request`], but takes its overlay only if some of its edits follow that.
     pub fn request_edits(&mut self, edge: EdgeId) {
         let peer = self.peers.entry(edge).or_default();
         if peer.open.is_none() && self.requested.insert(edge) && peer.lapsed.is_none() {

@@ -65,7 +65,7 @@ impl Edge {
     /// Whether it can tell that it shows every write that is five seconds old, but for those across a partition.
     pub fn is_current(&self, now: Millis) -> bool {
         let has_totals = match self.links.alive(now).next() {
-            Some(_) => !self.reports.ages.is_too_old(&self.state.tree.shape, now),
+            Some(_) => !self.reports.ages.is_too_old(now),
             // If nobody hears it but it hears others, it is its own messages that are held up.
             None => !self.currency.is_unheard(&self.links, now),
         };
@@ -80,14 +80,11 @@ impl Edge {
 
     /// Since when it may have lacked what a live peer has. Its reports are no newer than that.
     pub(super) fn unproven_since(&self, now: Millis) -> Option<Millis> {
-        // Evidence is up to two rounds old without any fault. Waves and each further level use that time up.
-        let levels = Millis::from(self.state.tree.shape.root().level());
-        let used = levels.saturating_sub(1) + Millis::from(self.reports.is_in_waves());
         let Self { currency, neighbours, links, .. } = self;
         let as_of = |peer| currency.peers.get(&peer).and_then(|it| it.as_of.max(it.silent_at));
         let is_alive = |&peer: &EdgeId| links.is_alive(peer, now);
         let mates = neighbours.mates.iter().copied().filter(is_alive);
-        let mates = mates.map(|mate| as_of(mate).map_or(0, |at| at + used.min(2) * ROUND_MS));
+        let mates = mates.map(|mate| as_of(mate).unwrap_or(0));
         mates
             .chain(currency.overdue(neighbours, links, now).filter(is_alive).filter_map(as_of))
             .min()

@@ -74,6 +74,11 @@ impl DiskIncarnations {
         successors.fold(0, |all, it| mix(all, it.disk_incarnation))
     }
 
+    /// How many disk incarnations have been replaced, as far as their successors have heard.
+    pub fn lost_count(&self) -> u32 {
+        self.0.values().map(|it| it.rank.saturating_sub(1)).fold(0, u32::saturating_add)
+    }
+
     /// Puts an edge's own disk incarnation in its seat. A wiped edge cannot know the rank of its
     /// predecessor, so it does this again after each merge.
     pub fn insist_on(&mut self, seat: EdgeId, disk_incarnation: u64) {

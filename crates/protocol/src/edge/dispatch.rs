@@ -73,6 +73,23 @@ impl Edge {
         from: EdgeId,
         envelope: Envelope,
     ) -> Result<(), WireError> {
+        let sum = self.state.tree.sum();
+        let outcome = self.take_message(now, disk, from, envelope);
+        // No roll call asks a retired edge, so its totals may have outlived their writes unnoticed.
+        if self.state.tree.sum() > sum && self.charter().layout.is_retired(from) {
+            let State { ledgers, roll_call, tree, .. } = &mut self.state;
+            ledgers.review_afresh(roll_call, tree, disk);
+        }
+        outcome
+    }
+
+    fn take_message(
+        &mut self,
+        now: Millis,
+        disk: &mut dyn Storage,
+        from: EdgeId,
+        envelope: Envelope,
+    ) -> Result<(), WireError> {
         if let Message::WantHello = envelope.message {
             // Its sender takes nothing, so it must go on counting as silent.
             self.say_hello(from, false, now);

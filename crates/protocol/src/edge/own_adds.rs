@@ -11,7 +11,8 @@
 //!
 //! The overlay is emptied once all its adds are folded. By then the keepers' totals have overtaken it,
 //! unless a prior counted writes that have since lost every copy, or that are across a split. So what they have
-//! not overtaken stays until no edge is silent. Meanwhile reads see the greater of the two.
+//! not overtaken stays until a roll call has sought its writes. Meanwhile reads see the greater of the two.
+//! It then joins the tree as a [lost total](super::ledger), and only then is any device sent it.
 
 use std::collections::VecDeque;
 
@@ -20,10 +21,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Io,
-    ledger::Ledgers,
+    ledger::{Ledgers, Standpoint},
+    roll_call::RollCall,
     tree::{ClosedSlots, Entries, Node, Scope, Slot, Tree},
 };
-use crate::{Cell, Epoch, LedgerId, Storage, Updates, batch::BatchId};
+use crate::{Cell, Epoch, LedgerId, Storage, Ticket, Updates, batch::BatchId};
 
 /// A stamp with more prior totals than this, which is 512 KB, has only those of the root.
 const PRIORS_MAX: usize = 1 << 16;
@@ -70,6 +72,8 @@ pub(super) struct OwnAdd {
 pub(super) struct OwnAdds {
     /// Rounds since the overlay last rose, in which this edge has held none of its adds, and missed no edge.
     folded_rounds: u32,
+    /// Of the roll call that seeks what the overlay is ahead by.
+    ticket: Option<Ticket>,
     /// What reads saw when the latest stamps were prepared here. That is more than their priors may say.
     prepared: VecDeque<(BatchId, Baseline)>,
     prepared_priors: usize,
@@ -330,24 +334,42 @@ impl OwnAdds {
     /// Spreads the safe levels, and empties the overlay if that is due.
     pub fn on_round(
         &mut self,
-        misses_edges: bool,
+        standpoint: Standpoint,
+        roll_call: &mut RollCall,
         ledgers: &mut Ledgers,
         tree: &mut Tree,
         io: &mut Io,
     ) {
         tree.send_levels(io);
+        let ticket = self.ticket.take();
         if !tree.has_overlay() || ledgers.awaits_overlaid() {
             return;
         }
-        self.folded_rounds = if misses_edges { 0 } else { self.folded_rounds + 1 };
+        self.folded_rounds = if standpoint.hears_all { self.folded_rounds + 1 } else { 0 };
         if tree.is_overlay_ahead() {
             // A book that is not yet whole would take a total that it lacks for a sign of lost disks.
             if self.folded_rounds <= REPORTING_ROUNDS || !ledgers.are_all_publishing() {
                 return;
             }
+            let sums = tree.sums_ahead();
+            if !sums.is_empty() {
+                // Totals may only be slow, and then a roll call would make them slower.
+                if ticket.is_none() && !standpoint.is_current {
+                    return;
+                }
+                let ticket = *self.ticket.insert(roll_call.renew(ticket));
+                roll_call.want(ticket);
+                // An edge that keeps no ledger could not tell when adds pass a lost total. The call gives its bounds to keepers.
+                if !roll_call.has_reached(ticket) || !standpoint.keeps_a_ledger {
+                    return;
+                }
+            }
             io.note("overlays_merged");
+            tree.absorb_overlay(io.disk);
+            ledgers.note_lost_at(&sums, tree, io);
+        } else {
+            tree.absorb_overlay(io.disk);
         }
-        tree.absorb_overlay(io.disk);
         Ledgers::forget_overlaid(io.disk);
     }
 }

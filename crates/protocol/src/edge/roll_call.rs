@@ -31,6 +31,8 @@ use crate::{Charter, EdgeId, Epoch, Millis, OpenError, Storage, Ticket, storage:
 /// but the one after waits for this edge. That one brings carried batches to their keepers, who may
 /// have answered by then. The third gathers them.
 const TICKET_CALLS: u64 = 3;
+/// No total outlives its writes when so many disks are lost.
+const LOSSES_SURVIVED: u32 = 2;
 /// In the long run there is one call in this time for each link, so its cost does not grow with them.
 const PACE_PER_LINK_MS: u64 = 500;
 /// So many calls may follow each other at once.
@@ -43,6 +45,7 @@ pub(super) struct RollCall {
     disk_incarnation: u64,
     seating: u64,
     losses: u64,
+    retired_count: u32,
     disk_incarnations: DiskIncarnations,
     disks: Epoch,
     device_epoch: Epoch,
@@ -121,6 +124,7 @@ impl RollCall {
             disk_incarnation: identity.disk_incarnation(),
             seating: charter.seating(),
             losses: charter.losses(),
+            retired_count: 0,
             disk_incarnations,
             disks: Epoch::default(),
             device_epoch: Epoch::default(),
@@ -148,6 +152,11 @@ impl RollCall {
     /// A digest of the disks that have been lost or given up, or 0 if there are none.
     pub fn losses(&self) -> u64 {
         self.disk_incarnations.losses() ^ self.losses ^ Charter::default().losses()
+    }
+
+    /// Whether so many disks have ever gone that some total may have outlived its writes.
+    pub fn may_have_lost_totals(&self) -> bool {
+        self.disk_incarnations.lost_count().saturating_add(self.retired_count) > LOSSES_SURVIVED
     }
 
     pub fn disk_incarnations(&self) -> &DiskIncarnations {
@@ -187,6 +196,8 @@ impl RollCall {
 
     pub fn set_charter(&mut self, charter: &Charter, disk: &mut dyn Storage) {
         self.losses = charter.losses();
+        let seats = (0..charter.layout.edge_count()).map(EdgeId);
+        self.retired_count = seats.filter(|&it| charter.layout.is_retired(it)).count() as u32;
         self.set_seating(charter.seating(), disk);
     }
 
@@ -306,7 +317,7 @@ impl RollCall {
                 self.stage.depth = 1;
             }
             let wanted = self.gather(neighbours);
-            self.ask(wanted, catch_up, io);
+            self.ask(wanted, neighbours, catch_up, io);
         }
         // Hellos would tell them too, but a device may be waiting.
         if std::mem::replace(&mut self.announced, self.stage) != self.stage {
@@ -342,15 +353,26 @@ impl RollCall {
     }
 
     /// A call may take its time, but the hellos, edits and totals that it would crowd out may not.
-    fn ask(&mut self, peers: Vec<EdgeId>, catch_up: &mut CatchUp, io: &Io) {
+    fn ask(
+        &mut self,
+        peers: Vec<EdgeId>,
+        neighbours: &Neighbours,
+        catch_up: &mut CatchUp,
+        io: &Io,
+    ) {
+        // A keeper merges its own overlay, and one that keeps no ledger leaves that to its mates.
+        let request = |catch_up: &mut CatchUp, peer| match neighbours.guests.contains(&peer) {
+            true => catch_up.request(peer),
+            false => catch_up.request_edits(peer),
+        };
         let rest_ms = io.links.slowness_ms() + (self.answered_totals / TOTALS_PER_MS) as Millis;
         if self.sparing_until <= io.now {
-            peers.into_iter().for_each(|peer| catch_up.request(peer));
+            peers.into_iter().for_each(|peer| request(catch_up, peer));
         } else if peers.iter().any(|&peer| catch_up.is_asking(peer)) {
             self.asked_at = io.now;
         } else if let Some(&peer) = peers.first().filter(|_| self.asked_at + rest_ms <= io.now) {
             self.asked_at = io.now;
-            catch_up.request(peer);
+            request(catch_up, peer);
         }
     }
 

@@ -137,6 +137,11 @@ impl Edge {
         self.state.ledgers.counted(ledger, cell, &self.state.tree)
     }
 
+    /// Whether it keeps `ledger`, and shows what it counts of that. A book that has lost its past may not.
+    pub fn publishes(&self, ledger: LedgerId) -> bool {
+        self.state.ledgers.publishes(ledger)
+    }
+
     /// How the edge is doing.
     pub fn status(&self, now: Millis) -> Status {
         let links = &self.neighbours.needed() | &self.links.needing_us(now).collect();

@@ -91,6 +91,7 @@ impl Edge {
 
     /// Greets its neighbours, and acts on what it knows of its own place in the cluster.
     fn keep_membership(&mut self, &mut Turn { now, ref mut disk, is_new_round }: &mut Turn) {
+        self.state.ledgers.date_arrivals(is_new_round, now);
         if is_new_round {
             let delay_ms = self.lag.note_round();
             self.links.on_round(delay_ms, now);
@@ -104,7 +105,6 @@ impl Edge {
                 edits.unsettled.disturb();
             }
             edits.on_round(amendments, &self.neighbours, roll_call, io);
-            self.state.ledgers.date_arrivals(now);
             self.mind_clocks(now, *disk);
             self.say_hellos(now);
             self.hand_over_stamps(now, *disk);
@@ -126,10 +126,11 @@ impl Edge {
         if !turn.is_new_round {
             return;
         }
+        let standpoint = self.standpoint(turn.now);
         let io = &mut turn.io(&mut self.links, &mut self.counts);
-        let State { ledgers, tree, own_adds, views, edits, .. } = &mut self.state;
+        let State { ledgers, tree, own_adds, views, edits, roll_call, .. } = &mut self.state;
         tree.settle(io.disk);
-        own_adds.on_round(!self.silences.is_empty(), ledgers, tree, io);
+        own_adds.on_round(standpoint, roll_call, ledgers, tree, io);
         ledgers.send_probes(io.now);
         ledgers.save_copies(io.disk);
         edits.news.on_round();
@@ -222,14 +223,19 @@ impl Edge {
         if !turn.is_new_round {
             return;
         }
-        let standpoint = Standpoint {
-            is_catching_up: self.identity.catching_up,
-            is_current: self.is_current(turn.now),
-            hears_all: self.silences.misses_none(&self.neighbours),
-        };
+        let standpoint = self.standpoint(turn.now);
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let State { ledgers, tree, roll_call, .. } = &mut self.state;
         ledgers.review_shortfalls(standpoint, roll_call, tree, io);
+    }
+
+    fn standpoint(&self, now: Millis) -> Standpoint {
+        Standpoint {
+            is_catching_up: self.identity.catching_up,
+            is_current: self.is_current(now),
+            keeps_a_ledger: self.neighbours.keeps_a_ledger,
+            hears_all: self.silences.misses_none(&self.neighbours),
+        }
     }
 
     /// Runs new edits and totals through the views.

@@ -116,11 +116,7 @@ fn a_peer_whose_hellos_wait_behind_other_messages_is_not_silent() -> Result<()> 
         world.run_for(400)?;
         world.hold((A, B));
         world.save(A, vec![super::tokens::note(id)])?;
-        let is_news = |message: &&Bytes| {
-            let envelope =
-                <driftwood_wire::edge::Envelope as prost::Message>::decode(&message[1..]);
-            format!("{envelope:?}").contains("News(")
-        };
+        let is_news = |message: &&Bytes| is_of_kind(message, "News");
         let held = world.stop_holding((A, B));
         held.iter().filter(is_news).for_each(|message| world.transmit((A, B), message));
         world.hold((A, B));
@@ -229,6 +225,67 @@ fn a_keeper_that_returns_into_a_split_is_not_current_under_its_own_ledgers_total
 }
 
 #[test]
+fn a_keeper_that_returns_into_a_split_is_not_current_until_a_watcher_answers() -> Result<()> {
+    // The mates fold the add, so no stand-in is left with its batch.
+    let mut world = settled_with(6, Tuning { unfolded_bytes: 0, ..Tuning::default() })?;
+    let routes = world.isolate(A);
+    world.run_for(8000)?;
+    world.add(B, 100);
+    world.run_for(12_000)?;
+    world.cut_off(&[B, C]);
+    world.run_for(8000)?;
+    for watcher in [D, E, F] {
+        let has_totals = |it: &Bytes| is_of_kind(it, "Totals") || is_of_kind(it, "Answer");
+        world.network.filters.insert((watcher, A), has_totals);
+    }
+    world.network.mend(&routes);
+    world.run_for(2000)?;
+    world.watch_count(A, 100, E, 12_000)?;
+    assert_eq!(world.first_count(A), 0, "the script has gone astray");
+    // One answer will do, from any of them.
+    world.network.filters.remove(&(E, A));
+    world.watch_count(A, 100, E, 4000)?;
+    assert!(world.is_current(A));
+    Ok(())
+}
+
+#[test]
+fn counts_go_around_a_contact_that_misses_its_mates_and_many_others() -> Result<()> {
+    let mut world = settled(21)?;
+    world.end_for_good(&Vec::from_iter((6..21).map(EdgeId)))?;
+    world.watch_count(D, 0, E, 10_000)?;
+    // D has the first ledger's totals from A, and no link to B or C.
+    world.network.cut(&[(A, B), (B, A), (A, C), (C, A), (E, A), (F, A)]);
+    world.watch_count(D, 0, E, 10_000)?;
+    world.add(B, 100);
+    world.watch_count(D, 0, E, 5000)?;
+    world.watch_count(D, 100, E, 5000)?;
+    assert!(world.is_current(D));
+    Ok(())
+}
+
+#[test]
+fn a_count_that_one_keeper_lacks_is_owed_in_five_seconds_in_a_tall_tree_too() -> Result<()> {
+    for busy_totals in [0, Tuning::default().busy_totals] {
+        for phase_ms in (0..800).step_by(200) {
+            let tuning = Tuning { fan_out: 2, busy_totals, ..Tuning::default() };
+            let mut world = settled_with(15, tuning)?;
+            world.watch_count(D, 0, E, 4000 + phase_ms)?;
+            assert!(world.is_current(D));
+            // D has the first ledger's totals from A, which gets its mates' hellos and not their batches.
+            for mate in [B, C] {
+                world.network.filters.insert((mate, A), |it| !is_of_kind(it, "Hello"));
+            }
+            world.add(B, 100);
+            world.watch_count(D, 0, E, 5000)?;
+            assert_eq!(world.first_count(D), 0, "the script has gone astray");
+            world.watch_count(D, 100, E, 2000)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "current with 0 of 100")]
 fn known_issue_an_edge_with_no_link_across_a_healed_split_is_current_without_the_other_side() {
     let (mut world, reader) = (settled(30).unwrap(), EdgeId(26));
@@ -240,6 +297,48 @@ fn known_issue_an_edge_with_no_link_across_a_healed_split_is_current_without_the
         world.run_for(10).unwrap();
     }
     world.watch_count(reader, 100, E, 6000).unwrap();
+}
+
+#[test]
+fn an_edge_with_no_link_across_a_healed_split_owes_the_other_side_after_five_seconds() -> Result<()>
+{
+    let (mut world, far) = (settled(30)?, [9, 10, 11].map(EdgeId));
+    let routes = world.cut_off(&far);
+    world.add(far[0], 100);
+    world.run_for(15_000)?;
+    for &route in &routes {
+        world.network.filters.insert(route, |it| !is_of_kind(it, "Hello"));
+    }
+    world.network.mend(&routes);
+    while !world.status(D).links.iter().any(|&(edge, is_up)| is_up && far.contains(&edge)) {
+        world.run_for(10)?;
+    }
+    world.watch_count(D, 100, E, 5000)?;
+    assert_eq!(world.first_count(EdgeId(26)), 0, "the script has gone astray");
+    world.watch_count(EdgeId(26), 100, E, 3000)
+}
+
+/// Alone, C cannot tell the batch from one that was never safe, which no device may be sent.
+#[test]
+fn a_safe_batch_that_lost_both_disks_is_in_lists_once_it_has_a_second_copy_again() -> Result<()> {
+    for was_safe in [true, false] {
+        let mut world = settled(3)?;
+        let routes = world.isolate(C);
+        world.run_for(5000)?;
+        world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(5)))?;
+        if was_safe {
+            world.visit(&[A])?;
+            assert_eq!(world.told(), [Told::Safe]);
+        }
+        [A, B].into_iter().for_each(|edge| world.wipe(edge));
+        world.visit(&[C, C, C])?;
+        assert_eq!((world.first_count(C), world.sent_level(C, "impressions")?), (5, 0));
+        world.network.mend(&routes);
+        world.run_for(3000)?;
+        assert_eq!(world.sent_level(C, "impressions")?, 5);
+        world.heal_and_judge()?;
+    }
+    Ok(())
 }
 
 #[test]

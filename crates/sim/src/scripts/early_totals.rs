@@ -73,7 +73,9 @@ fn a_phone_does_not_wait_for_the_report_of_an_early_total() -> Result<()> {
         // F may ask any keeper.
         reach(&mut world, A)?;
         let write = world.add_and_sync_briefly(3, edge, 1)?;
-        assert!(edge != A || world.phones[0].device.stage(write) >= Stage::Safe);
+        // F's mates are away, so it first waits for them, and then finds a stand-in.
+        world.run_for(if edge == F { 800 } else { 0 })?;
+        assert!(world.phones[0].device.stage(write) >= Stage::Safe, "at {edge:?}");
         world.network.mend(&away);
         // This brings the other ledger's total sooner than a link that has long been down would.
         reach(&mut world, D)?;
@@ -404,9 +406,9 @@ fn a_client_over_http_does_not_wait_for_the_report_of_an_early_total() -> Result
         let stamp = world.prepare_add(A, 3)?;
         let commit = Request::Commit(stamp.stamp, Durability::Safe);
         world.call(edge, commit, Call::Operator(Job::Write(vec![stamp.claim])));
-        world.run_for(300)?;
-        let told = world.record.claims[stamp.claim].told;
-        assert!(edge != A || told == Told::Safe, "{told:?}");
+        // F may first try a keeper whose link has only just come back.
+        world.run_for(if edge == F { 1000 } else { 300 })?;
+        assert_eq!(world.record.claims[stamp.claim].told, Told::Safe, "at {edge:?}");
         holders.iter().filter(|_| is_lost).for_each(|&edge| world.wipe(edge));
         world.network.mend(&away);
         world.run_for(20_000)?;

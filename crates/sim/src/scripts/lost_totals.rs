@@ -660,3 +660,130 @@ fn a_phone_is_reset_for_an_add_that_is_hidden_long_after_the_loss() -> Result<()
     }
     Ok(())
 }
+
+impl World {
+    /// Runs until `is_done`, for at most a minute. Another key keeps changing, so no totals are compared.
+    fn stay_busy_until(&mut self, is_done: impl Fn(&mut Self) -> Result<bool>) -> Result<()> {
+        for _ in 0..240 {
+            if is_done(self)? {
+                return Ok(());
+            }
+            let write = self.tally_write((relation("impressions"), 1, TallyOp::Add(1)));
+            self.write_at(C, write, false);
+            self.run_for(250)?;
+        }
+        bail!("a minute has passed")
+    }
+
+    /// Has phone 0 take a writer in the first ledger.
+    fn settle_at_home(&mut self) -> Result<()> {
+        self.write_on_phone(0, (relation("impressions"), 1, TallyOp::Add(1)))?;
+        self.visit(&[C, C]).map(drop)
+    }
+
+    /// As soon as `edge` sends devices the `total`, phone 0 fetches that, and adds the `amount` on top.
+    fn add_on_top_of(&mut self, total: u64, edge: EdgeId, amount: i64) -> Result<()> {
+        self.stay_busy_until(|world| {
+            let replica = world.core(edge).replica_for_devices();
+            Ok(replica.level(relation("impressions"), &0.into()).up >= total)
+        })?;
+        self.sync(0, edge)?;
+        self.run_for(300)?;
+        self.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(amount)))?;
+        self.sync(0, edge)?;
+        self.run_for(300)
+    }
+}
+
+#[test]
+fn a_phone_ends_equal_though_it_passes_a_lost_total_that_only_a_stamp_had() -> Result<()> {
+    // The second amount is just the one that was lost.
+    for (edge, amount) in [(E, 7), (E, 5), (E, 1)] {
+        let mut world = settled(6)?;
+        let routes = world.spread_a_total_of(5, &[C, E, F])?;
+        let stamp = world.prepare_add(A, 3)?;
+        [A, B, D].into_iter().for_each(|edge| world.wipe(edge));
+        world.network.mend(&routes);
+        world.run_for(30_000)?;
+        world.settle_at_home()?;
+        assert_eq!(world.impressions()?, [0; 6], "the script has gone astray");
+        let apart = world.cut_off(&[A, B, C]);
+        world.commit(E, &stamp)?;
+        world.network.mend(&apart);
+        world.add_on_top_of(8, edge, amount)?;
+        world.heal_and_judge()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_phone_ends_equal_though_it_passes_a_lost_total_that_no_keeper_was_sent() -> Result<()> {
+    // The last edge has the first ledger's totals from C, and no link to the keepers that will ask for theirs.
+    let (mut world, last) = (settled(21)?, EdgeId(20));
+    world.settle_at_home()?;
+    let deaf = Vec::from_iter(world.seats().filter(|it| ![A, B, D, last].contains(it)));
+    let routes = world.spread_a_total_of(5, &deaf)?;
+    world.run_for(10_000)?;
+    assert_eq!(world.carriers(), [D], "the script has gone astray");
+    let away = world.isolate(last);
+    world.run_for(5000)?;
+    [A, B, D].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    let until = |at| move |world: &mut World| Ok(world.now >= at);
+    world.stay_busy_until(until(world.now + 12_000))?;
+    world.network.mend(&away);
+    world.stay_busy_until(until(world.now + 14_000))?;
+    world.add_on_top_of(5, last, 7)?;
+    world.heal_and_judge().map(drop)
+}
+
+#[test]
+fn a_total_whose_writes_a_roll_call_finds_begins_no_epoch() -> Result<()> {
+    let mut world = settled(6)?;
+    let routes = world.spread_a_total_of(5, &[C])?;
+    let stand_in = world.carriers()[0];
+    for to in world.seats() {
+        let has_batches = |it: &Bytes| ["Offer", "Answer"].iter().any(|kind| is_of_kind(it, kind));
+        world.network.filters.insert((stand_in, to), has_batches);
+    }
+    world.lose_its_disks(Loss::Two);
+    world.network.mend(&routes);
+    world.run_for(8000)?;
+    [A, B].into_iter().try_for_each(|edge| world.ask(edge, Request::StopWaiting).map(drop))?;
+    world.run_for(20_000)?;
+    assert!(world.status(C).events.contains_key("roll_calls"), "the script has gone astray");
+    world.network.filters.clear();
+    world.run_for(20_000)?;
+    // The two that have recovered begin one for their disks.
+    assert_eq!(world.status(C).events.get("updates_perhaps_hidden"), None);
+    world.assert_exact_but_for(Loss::Two, 5)
+}
+
+#[test]
+fn a_phone_ends_equal_though_it_passes_a_lost_total_that_a_retired_edge_brings_back() -> Result<()>
+{
+    let mut world = settled(7)?;
+    let last = EdgeId(6);
+    let routes = world.spread_a_total_of(5, &[C, E, F])?;
+    assert_eq!(world.carriers(), [D], "the script has gone astray");
+    let away = world.isolate(last);
+    [A, B, D].into_iter().for_each(|edge| world.wipe(edge));
+    world.network.mend(&routes);
+    world.run_for(500)?;
+    world.impose(world.layout.without(last)?.settled(), &[A, C, E])?;
+    world.run_for(40_000)?;
+    world.settle_at_home()?;
+    assert_eq!(world.impressions()?, [0; 6], "the script has gone astray");
+    world.network.mend(&away);
+    let first = loop {
+        world.run_for(20)?;
+        let count = |&edge: &EdgeId| {
+            world.core(edge).replica_for_devices().level(relation("impressions"), &0.into()).up
+        };
+        if let Some(edge) = world.layout.edges().find(|it| count(it) == 5) {
+            break edge;
+        }
+    };
+    world.add_on_top_of(5, first, 7)?;
+    world.heal_and_judge().map(drop)
+}

@@ -37,6 +37,7 @@ mod sync_loop;
 mod tables;
 mod third_copies;
 mod tokens;
+mod uncovered;
 mod uneven_splits;
 mod waits;
 mod waves;
@@ -65,6 +66,10 @@ use super::{
     schema::relation,
     world::{Call, Event, World},
 };
+
+/// As in the lab. Much of a history's time goes to allocation.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const A: EdgeId = EdgeId(0);
 const B: EdgeId = EdgeId(1);
@@ -189,6 +194,12 @@ fn a_restored_cluster_counts_what_phones_still_hold_once() {
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
     assert!(summary.paths.contains_key("batches_counted_early"));
+}
+
+/// Whether a message between edges is of the `kind` that the wire's schema names so.
+fn is_of_kind(message: &Bytes, kind: &str) -> bool {
+    let envelope = <driftwood_wire::edge::Envelope as prost::Message>::decode(&message[1..]);
+    format!("{envelope:?}").contains(&format!("message: Some({kind}("))
 }
 
 /// A cluster that has settled, whose phones all have ledger 0 as their home.

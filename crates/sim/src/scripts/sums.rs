@@ -210,7 +210,7 @@ fn a_steady_flow_of_read_tokens_holds_no_add_back_and_begins_no_roll_call() -> R
         world.sync(0, A)?;
         world.run_for(100)?;
     }
-    assert!(longest_wait_ms <= 3200, "{longest_wait_ms} ms");
+    assert!(longest_wait_ms <= 1000, "{longest_wait_ms} ms");
     assert!(overtaken >= 20, "the script has gone astray");
     assert_eq!(
         [world.times_anywhere("roll_calls"), world.times_anywhere("updates_perhaps_hidden")],

@@ -77,6 +77,7 @@ fn a_heard_bound_becomes_no_total_in_a_split() -> Result<()> {
         (world.read_level(D, "impressions")?, world.sent_level(D, "impressions")?),
         (101, 1)
     );
+    assert_eq!(world.times_anywhere("roll_calls"), 0);
     Ok(())
 }
 

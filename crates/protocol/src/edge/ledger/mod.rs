@@ -43,7 +43,7 @@ pub(super) use recovery::given_up::MarksMessage;
 
 pub(super) use recovery::pact::PactMessage;
 pub(super) use recovery::{restored::count_stored, retained_log::retained_batches};
-use replication::backlog_age::ArrivalsByRound;
+use replication::backlog_age::Arrivals;
 use replication::copying::Recopy;
 pub(super) use replication::exchange::{Holding, Offered};
 use replication::merging::Merging;
@@ -108,7 +108,7 @@ pub(super) struct Ledgers {
     arrivals_before_run: BTreeMap<EdgeId, u64>,
     /// For each peer, the first and last batch of the page in its last answer.
     paged: BTreeMap<EdgeId, RangeInclusive<BatchId>>,
-    arrivals_by_round: ArrivalsByRound,
+    arrivals: Arrivals,
     /// How many batches had come when the present SQL files did. Zero once all of those have left.
     arrivals_before_files: u64,
 }
@@ -593,6 +593,10 @@ impl Ledgers {
         let book = self.books.get(&ledger)?;
         let totals = book.counted_totals(&tree.cells);
         Some(tree.cells.find(cell).map_or(0, |slot| totals.get(slot)))
+    }
+
+    pub fn publishes(&self, ledger: LedgerId) -> bool {
+        self.books.get(&ledger).is_some_and(|book| book.is_publishing() && !book.is_muted())
     }
 
     pub fn has_folded_update(&self, ledger: LedgerId, writer: crate::WriterId, seq: u64) -> bool {

@@ -15,6 +15,9 @@ const PROBES: usize = 4;
 const FIRST_PROBES: [usize; 8] = [0, 12, 6, 4, 4, 2, 2, 2];
 /// After those, one edge is tried in this many rounds. Healing needs none: see `needed`.
 const ROUNDS_PER_PROBE: usize = 4;
+/// In a large split many contacts miss their mates, and to try those all the time would slow it down.
+/// So they are tried once in this many rounds, which is five seconds.
+const ROUNDS_PER_DETOUR: usize = 6;
 /// An edge has at least this many members, if there are as many. With fewer, a split of a small
 /// cluster would often leave an edge beside others, and yet with none that makes its edits safe.
 const MEMBERS_MIN: usize = 8;
@@ -57,9 +60,11 @@ pub(in crate::edge) struct Sibling {
     pub contact: Option<EdgeId>,
     /// A live one that the contact does not hear, and whose counts it may therefore lack.
     pub second_contact: Option<EdgeId>,
-    /// The edges that keep a ledger with the preferred one, and whether to link to them since it hears none.
+    /// The edges that keep a ledger with the preferred one, and for how many rounds that has heard none of them.
     mates_of_preferred: Vec<EdgeId>,
-    is_preferred_alone: bool,
+    alone_rounds: usize,
+    /// Those of them to which this edge therefore links.
+    detours: Vec<EdgeId>,
     /// This edge's mates that have no contact there.
     unreached_by: BTreeSet<EdgeId>,
     probed: usize,
@@ -93,7 +98,8 @@ impl Neighbours {
                 contact: None,
                 second_contact: None,
                 mates_of_preferred,
-                is_preferred_alone: false,
+                alone_rounds: 0,
+                detours: Vec::new(),
                 unreached_by: BTreeSet::new(),
                 probed: 0,
                 silent_rounds: 0,
@@ -163,13 +169,13 @@ impl Neighbours {
                 |&edge: &EdgeId| contact.is_some_and(|it| silences.is_missed_by(it, edge));
             sibling.second_contact =
                 links.alive(now).filter(is_missed).find(|edge| sibling.edges.contains(edge));
-            // In a large split many edges are alone, and further links would only slow it down.
-            // But a contact that misses most of the edges which this one hears is not on its side.
-            let is_elsewhere =
-                || 2 * links.alive(now).filter(is_missed).count() > links.alive(now).count();
-            sibling.is_preferred_alone = contact == Some(preferred)
-                && sibling.mates_of_preferred.iter().all(is_missed)
-                && (!silences.is_split_at(preferred) || is_elsewhere());
+            let mates = sibling.mates_of_preferred.iter();
+            let is_alone = contact == Some(preferred) && mates.clone().all(is_missed);
+            let is_due = !silences.is_split_at(preferred)
+                || sibling.alone_rounds.is_multiple_of(ROUNDS_PER_DETOUR);
+            let detours = mates.filter(|&&mate| is_alone && (is_due || links.is_alive(mate, now)));
+            sibling.detours = detours.copied().collect();
+            sibling.alone_rounds = if is_alone { sibling.alone_rounds + 1 } else { 0 };
         }
     }
 
@@ -244,9 +250,8 @@ impl Neighbours {
     /// The links that this edge keeps up.
     pub fn needed(&self) -> BTreeSet<EdgeId> {
         let contacts = self.siblings.iter().filter_map(|sibling| sibling.contact);
-        let alone = self.siblings.iter().filter(|sibling| sibling.is_preferred_alone);
-        let beyond = alone.flat_map(|sibling| &sibling.mates_of_preferred);
-        self.members.iter().chain(beyond).copied().chain(contacts).collect()
+        let detours = self.siblings.iter().flat_map(|sibling| &sibling.detours);
+        self.members.iter().chain(detours).copied().chain(contacts).collect()
     }
 
     /// Allows as many probes as at the start of a silence.

@@ -83,10 +83,6 @@ impl Silences {
         self.known.contains_key(&edge) || self.unlisted.contains_key(&edge)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.known.is_empty()
-    }
-
     /// Whether every edge answers, as far as this one can tell.
     pub fn misses_none(&self, neighbours: &Neighbours) -> bool {
         self.known.is_empty()

@@ -17,10 +17,7 @@ use std::collections::BTreeMap;
 use super::{Node, Shape};
 use crate::{
     EdgeId, Millis,
-    edge::{
-        links::Neighbours,
-        tuning::{AGE_MAX_MS, ROUND_MS},
-    },
+    edge::{links::Neighbours, tuning::AGE_MAX_MS},
 };
 
 #[derive(Default)]
@@ -102,9 +99,7 @@ impl Ages {
     }
 
     /// Whether some total may be too old for a current list.
-    pub fn is_too_old(&self, shape: &Shape, now: Millis) -> bool {
-        // In a taller tree than that of 1,000 edges, totals are older without any fault.
-        let most_ms = AGE_MAX_MS.max((Millis::from(shape.root().level()) + 3) * ROUND_MS);
-        self.siblings.values().any(|it| it.as_of.is_none_or(|at| at + most_ms < now))
+    pub fn is_too_old(&self, now: Millis) -> bool {
+        self.siblings.values().any(|it| it.as_of.is_none_or(|at| at + AGE_MAX_MS < now))
     }
 }

@@ -317,6 +317,17 @@ impl Tree {
         self.shared_with(peer).into_iter().map(|node| (node, self.buckets(node))).collect()
     }
 
+    /// The same for this edge's own ledgers alone.
+    fn describe_leaves(&mut self, peer: EdgeId) -> Vec<(Node, Buckets)> {
+        let mut nodes = self.shared_with(peer);
+        nodes.retain(|&node| self.is_own_leaf(node));
+        nodes.into_iter().map(|node| (node, self.buckets(node))).collect()
+    }
+
+    fn is_own_leaf(&self, node: Node) -> bool {
+        self.places.get(&node).is_some_and(|place| self.leaves.contains(place))
+    }
+
     /// What an edge that described itself so may lack.
     pub fn differences(&mut self, described: &[(Node, Buckets)]) -> Vec<(Node, Entries)> {
         let differences = described.iter().filter_map(|(node, theirs)| {

@@ -5,7 +5,7 @@
 //! total from before the add existed. Readers see the greater of such a bound and the tree.
 //!
 //! Invariant: no bound on a sum is gossiped. Bounds [join the tree](Tree::absorb_overlay) only once this edge has
-//! let go of their adds and misses no edge, and only if the keepers' totals have not overtaken them.
+//! let go of their adds, and only if a roll call has not brought totals that overtake them.
 //!
 //! No device is sent a bound on a sum. A cell that merges by max, as a set's does, is written as an
 //! absolute level, which can double or hide nothing. Devices and [other edges](super::levels) are sent that [once it is safe](Tree::release_level).
@@ -327,18 +327,29 @@ impl Tree {
         self.shown_beyond().next().is_some()
     }
 
+    /// The slots of the sums of which reads see more than the tree has.
+    pub fn sums_ahead(&self) -> Vec<Slot> {
+        let slots = self.shown_beyond().map(|(slot, _)| slot);
+        slots.filter(|&slot| self.cells.combine(slot) == Combine::Sum).collect()
+    }
+
     /// How often the overlay has changed in this run.
     pub fn overlay_changes(&self) -> u64 {
         self.overlay.changes
     }
 
-    /// Empties the overlay. Where reads would fall without it, its bounds are merged into the tree.
+    /// Empties the overlay. Where reads would fall without it, its bounds are merged into this edge's own
+    /// nodes. Under any other, it could not tell when the counts have passed them.
     pub fn absorb_overlay(&mut self, disk: &mut dyn Storage) {
         let mut by_place = BTreeMap::<usize, BTreeMap<Slot, u64>>::new();
-        for (slot, _) in self.shown_beyond() {
-            for (scope, bound) in &self.overlay.bounds[&slot] {
-                let total = by_place.entry(self.place_of(*scope)).or_default().entry(slot);
-                total.and_modify(|it| *it = bound.total().max(*it)).or_insert(bound.total());
+        for (slot, shown) in self.shown_beyond() {
+            let bounds = self.overlay.bounds[&slot].iter().map(|(scope, it)| (*scope, it.total()));
+            for (scope, bound) in bounds.chain([(Scope::All, shown)]) {
+                let place = self.place_of(scope);
+                if self.nodes[place].is_own {
+                    let total = by_place.entry(place).or_default().entry(slot).or_default();
+                    *total = bound.max(*total);
+                }
             }
         }
         // One node at a time: a parent that its child has raised has nothing of its own to store.

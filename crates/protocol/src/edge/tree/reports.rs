@@ -38,7 +38,8 @@ const COMPARISONS_PER_ROUND: u32 = 1;
 /// A watcher that is so many rounds behind gets one report in that many, and its queues stay short.
 const WINDOW: u32 = 3;
 /// So often a new watcher is asked for its totals, since a question or its answer may be lost.
-const WATCHER_QUESTIONS: u8 = 2;
+/// An edge that awaits its own totals goes on until one watcher has answered.
+const WATCHER_QUESTIONS: u32 = 2;
 
 #[derive(Debug)]
 pub(in crate::edge) struct Watch {
@@ -110,8 +111,8 @@ struct Watcher {
     owed_rounds: u32,
     /// When it sent its last hello, on its clock.
     hello_sent_at: Millis,
-    /// Above 0 if it began with other totals of this edge's ledger, which may be higher.
-    questions_left: u8,
+    /// How often it has been asked, if it began with other totals of this edge's ledger, which may be higher.
+    questions: Option<u32>,
 }
 
 impl Reports {
@@ -181,6 +182,11 @@ impl Reports {
             }
         }
         if !nodes.is_empty() {
+            // An answer does not name its question, so each must do for the one that is awaited.
+            if !self.knows_own_totals {
+                nodes.retain(|it| !tree.is_own_leaf(it.0));
+                nodes.extend(tree.describe_leaves(from));
+            }
             io.note("totals_compared");
             self.comparisons += 1;
             self.compared_at.insert(from, io.now);
@@ -194,30 +200,29 @@ impl Reports {
         self.knows_own_totals &= io.links.alive(io.now).next().is_some();
         if neighbours.mates.iter().all(|&mate| io.links.is_alive(mate, io.now)) {
             self.knows_own_totals = true;
-            return self.watchers.values_mut().for_each(|watcher| watcher.questions_left = 0);
+            return self.watchers.values_mut().for_each(|watcher| watcher.questions = None);
         }
-        let unasked = self.watchers.iter_mut().filter(|it| it.1.questions_left > 0);
-        if let Some((&(edge, node), watcher)) = unasked.max_by_key(|it| it.1.questions_left) {
-            watcher.questions_left -= 1;
-            io.send(edge, Message::Compare(vec![(node, tree.buckets(node))]));
+        let most = if self.knows_own_totals { WATCHER_QUESTIONS } else { u32::MAX };
+        let unasked = self.watchers.iter_mut().filter_map(|(&(edge, _), watcher)| {
+            Some((edge, watcher.questions.as_mut().filter(|it| **it < most)?))
+        });
+        if let Some((edge, questions)) = unasked.min_by_key(|it| *it.1) {
+            *questions += 1;
+            io.send(edge, Message::Compare(tree.describe_leaves(edge)));
         }
     }
 
     /// Whether a watcher may have more of this edge's ledger than it does, from the time that it was away.
     pub fn awaits_own_totals(&self) -> bool {
-        !self.knows_own_totals && self.watchers.values().any(|it| it.questions_left > 0)
+        !self.knows_own_totals && self.watchers.values().any(|it| it.questions.is_some())
     }
 
     /// `from` has answered a comparison. Says whether that was awaited.
     pub fn on_totals(&mut self, from: EdgeId) -> bool {
         let was_awaited = self.awaits_own_totals();
         self.knows_own_totals |=
-            self.watchers.iter().any(|(&(edge, _), it)| edge == from && it.questions_left > 0);
+            self.watchers.iter().any(|(&(edge, _), it)| edge == from && it.questions.is_some());
         was_awaited && self.knows_own_totals
-    }
-
-    pub fn is_in_waves(&self) -> bool {
-        self.waves.is_busy()
     }
 
     fn on_watch(&mut self, from: EdgeId, watch: &Watch, tree: &mut Tree, io: &mut Io) {
@@ -229,12 +234,12 @@ impl Reports {
         let stalled = known.as_ref().filter(|known| known.acknowledged >= acknowledged);
         let owed_rounds = stalled.map_or(0, |known| known.owed_rounds);
         let mut wave = known.as_ref().map_or(0, |known| known.wave);
-        let mut questions_left = known.as_ref().map_or(0, |known| known.questions_left);
+        let mut questions = known.as_ref().and_then(|known| known.questions);
         if let (Has::Totals(theirs), None) = (has, &known)
-            && tree.leaves.contains(&place)
+            && tree.is_own_leaf(node)
             && theirs.0 != tree.digests(node).0.0
         {
-            questions_left = WATCHER_QUESTIONS;
+            questions = Some(0);
         }
         let (sent, awaited) = match (has, known) {
             (Has::Totals(_), _) if io.links.is_sending(from, Topic::Report(node)) => return,
@@ -280,7 +285,7 @@ impl Reports {
             acknowledged,
             owed_rounds,
             hello_sent_at,
-            questions_left,
+            questions,
         };
         self.watchers.insert((from, node), watcher);
     }

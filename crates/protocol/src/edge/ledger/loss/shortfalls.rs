@@ -11,7 +11,9 @@
 //! outlasts that too, it is *lost*.
 //!
 //! New adds may pass a lost total before any review, and leave no trace. But some keeper of the lost write
-//! has lost its disk. So a keeper that has recovered after a loss begins an epoch in any case.
+//! has lost its disk. So a keeper that has recovered after a loss begins an epoch in any case. After three
+//! losses it first has a roll call bring it the totals of every edge, since under load none travel toward a keeper.
+//! A total can come later only from a retired edge, whose receiver does the same, or from an [overlay](crate::edge::own_adds).
 //!
 //! Invariant: no write, read or total waits for any of this.
 //! Cost: one pass over the totals of its own nodes in each review.
@@ -46,6 +48,7 @@ type Place = (Node, Slot);
 pub(in crate::edge) struct Standpoint {
     pub is_catching_up: bool,
     pub is_current: bool,
+    pub keeps_a_ledger: bool,
     /// No edge is known to be silent, away or handing over.
     pub hears_all: bool,
 }
@@ -155,10 +158,19 @@ impl Ledgers {
         self.books.values_mut().filter(|it| it.has_past()).for_each(|it| it.begin_comparison(io));
     }
 
+    /// Does as after a recovery, since totals have come that no review could have met.
+    pub fn review_afresh(&mut self, roll_call: &RollCall, tree: &mut Tree, disk: &mut dyn Storage) {
+        if roll_call.may_have_lost_totals() {
+            self.shortfalls.review = None;
+            self.shortfalls.wariness = Wariness { reviews: WARY_REVIEWS, settled_losses: 0 };
+            self.shortfalls.save(&mut tree.cells, disk);
+        }
+    }
+
     /// Says whether the lost totals may have changed.
     fn advance_review(
         &mut self,
-        Standpoint { is_catching_up, is_current, hears_all }: Standpoint,
+        Standpoint { is_catching_up, is_current, hears_all, .. }: Standpoint,
         roll_call: &mut RollCall,
         tree: &mut Tree,
         io: &mut Io,
@@ -234,11 +246,13 @@ impl Ledgers {
                 |book: &&mut Book| review.suspects.keys().any(|it| it.0 == book.id.into());
             self.books.values_mut().filter(is_short).for_each(Book::plan_comparison);
         }
-        if review.suspects.is_empty() || !review.hears_all {
+        let Wariness { reviews, settled_losses } = self.shortfalls.wariness;
+        let seeks_totals = reviews == WARY_REVIEWS
+            && settled_losses != roll_call.losses()
+            && roll_call.may_have_lost_totals();
+        if review.suspects.is_empty() && !seeks_totals || !review.hears_all {
             return false;
         }
-        // Should new adds pass these totals now, any earlier loss may have been their cause.
-        self.shortfalls.wariness = Wariness { reviews: WARY_REVIEWS, settled_losses: 0 };
         let ticket = *review.ticket.insert(roll_call.renew(review.ticket));
         roll_call.want(ticket);
         !roll_call.has_reached(ticket) || self.books.values().any(Book::is_comparing)
@@ -249,6 +263,19 @@ impl Ledgers {
             self.show_all(tree);
             suspects
                 .retain(|&at, total| self.counted_under(at, tree).is_some_and(|it| it < *total));
+        }
+    }
+
+    /// Totals have just joined the tree at `slots`, whose writes a roll call has sought already.
+    pub fn note_lost_at(&mut self, slots: &[Slot], tree: &mut Tree, io: &mut Io) {
+        let mut totals = BTreeMap::new();
+        for node in self.own_nodes(tree) {
+            totals.extend(slots.iter().map(|&slot| ((node, slot), tree.total_of(node, slot))));
+        }
+        self.drop_explained(&mut totals, tree);
+        if !totals.is_empty() {
+            self.note_lost(totals, tree, io);
+            self.shortfalls.save(&mut tree.cells, io.disk);
         }
     }
 

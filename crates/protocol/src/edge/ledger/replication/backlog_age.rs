@@ -12,19 +12,35 @@ use crate::{
 
 /// Ages beyond this many rounds are all alike.
 const ROUNDS_KEPT: usize = 8;
+/// A batch is dated to within this. Each current read pays for the rounding out of its five seconds.
+const GRAIN_MS: Millis = 50;
 
-/// When each of the last rounds began, oldest first, and how many batches had come by then.
+/// When the latest batches came.
 #[derive(Default)]
-pub(in crate::edge::ledger) struct ArrivalsByRound(VecDeque<(Millis, u64)>);
+pub(in crate::edge::ledger) struct Arrivals {
+    /// When each of the last rounds began, oldest first, and how many batches had come by then.
+    rounds: VecDeque<(Millis, u64)>,
+    /// The turns since then that brought batches, and how many had come before each.
+    turns: VecDeque<(Millis, u64)>,
+    /// How many had come by the last turn. Those that were on the disk at the start have no date.
+    count: Option<u64>,
+}
 
 impl Ledgers {
-    /// Notes that a round begins.
-    pub fn date_arrivals(&mut self, now: Millis) {
-        let rounds = &mut self.arrivals_by_round.0;
-        if rounds.len() == ROUNDS_KEPT {
-            rounds.pop_front();
+    /// Notes the batches that have come since the last call. Call it in each turn, before any hello.
+    pub fn date_arrivals(&mut self, is_new_round: bool, now: Millis) {
+        let Arrivals { rounds, turns, count } = &mut self.arrivals;
+        let before = count.replace(self.pending.arrivals).filter(|&it| it < self.pending.arrivals);
+        if turns.back().is_none_or(|&(at, _)| at + GRAIN_MS <= now) {
+            turns.extend(before.map(|before| (now, before)));
         }
-        rounds.push_back((now, self.pending.arrivals));
+        if is_new_round {
+            if rounds.len() == ROUNDS_KEPT {
+                rounds.pop_front();
+            }
+            rounds.push_back((now, self.pending.arrivals));
+            while turns.pop_front_if(|(at, _)| *at < rounds[0].0).is_some() {}
+        }
     }
 
     /// For at least how long this edge has had a batch that `mate` has not confirmed, or has folded
@@ -34,7 +50,7 @@ impl Ledgers {
         let oldest = shared.filter_map(|book| self.oldest_lacked(book.id, mate, links)).min();
         let is_left_out = self.has_folded_without(mate);
         let had_come = |&&(_, arrivals): &&_| is_left_out || oldest.is_some_and(|it| it < arrivals);
-        self.arrivals_by_round.0.iter().find(had_come).map_or(0, |&(at, _)| now - at)
+        self.arrivals.rounds.iter().find(had_come).map_or(0, |&(at, _)| now - at)
     }
 
     /// For at most how long, with the batches that it carries for the ledgers of `keeper`.
@@ -44,8 +60,7 @@ impl Ledgers {
         }
         let ledgers = self.layout.ledgers_of(keeper);
         ledgers.filter_map(|it| self.oldest_lacked(it, keeper, links)).min().map_or(0, |oldest| {
-            let before =
-                self.arrivals_by_round.0.iter().rfind(|&&(_, arrivals)| arrivals <= oldest);
+            let before = self.arrivals.turns.iter().rfind(|&&(_, arrivals)| arrivals <= oldest);
             before.map_or(Millis::MAX, |&(at, _)| now - at)
         })
     }
