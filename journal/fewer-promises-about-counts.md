@@ -34,7 +34,20 @@ The check also mended the wording. It defined a *side* and *published*, added wh
 New adds can pass a lost total before any review sees it, and a phone is then above the edges with no trace at any keeper. But some keeper of a lost write has lost its disk.
 So a keeper that has recovered begins one epoch at its first review with no edge silent, and only if a disk has been lost since its last. Before, it began one after every recovery, even from a pact, and whenever any shortfall shrank. One of those had started a roll call at a healing.
 
-**What that misses.** A lost total that survives only in a stamp, reaches the tree long after the loss, and is passed within one review. A phone that adds to it just then stays above the edges until the count passes its number, or the next epoch.
+**What that missed.** Three kinds of lost total reached the keepers after those reviews, or never. In each, a script left a phone at 12 or 15, and the edges at 7 or 10, for good.
+
+| The total | Fix |
+|---|---|
+| Survived only in a stamp, and joined the tree from an overlay | A bound joins the tree only after a roll call, and then as a lost total. Until then no device is sent it, so adds may pass it freely. It goes only into the edge's own nodes, under which the edge can see the counts pass it. |
+| Came back with a retired edge | Its receiver does as after a recovery. |
+| Stayed at one watcher. Totals travel toward a keeper only when all is quiet, and under load that is never. This was not known. | Once three disks have ever been lost, a keeper's first review after its recovery has a roll call. |
+
+A keeper used to begin an epoch after any roll call, if a disk had ever been lost, since new adds might have passed the total meanwhile. With those three ways closed it need not, and an early total begins none.
+
+The third fix costs three paced calls for each lost disk from the third on. A count of the losses since the last review would spare most of them, but a wiped keeper has forgotten its last review.
+
+Wrong guesses: that a roll call could spread the bound to the keepers. It did, and for seconds every edge's pages agreed on a number that no list had. Calls now leave overlays alone, but for those of edges that keep no ledger.
+And that an epoch at the moment of the merge would do. The phone's add may come after it.
 
 An edge no longer turns to another ledger under a lost total. Its overlay shows an add over HTTP on top of that total anyway.
 
@@ -49,15 +62,14 @@ Three scripts of seals, one of an uneven split, and `phone-is-current-without-it
 
 ## The independent checks of the new judges
 
-Two checks read the tests, and ran nothing. Both found that the cases' judge of a side retried until a page was right, and never looked for a fall. It now judges every page. These are still weaker than they could be:
+Two checks read the tests, and ran nothing. Both found that the cases' judge of a side retried until a page was right, and never looked for a fall. It now judges every page. They named more judges that were weaker than they could be:
 
-- `sim/src/sides.rs` is off for good after any lost disk or change of layout, `sources.rs` demands no sum in a split of a tall tree, and no planted bug is caught only by those.
-- `sim/src/verdict.rs` exempts a whole phone that has added under a lost total, where those keys would do.
-- `early_totals.rs` exempts the carrier from not waiting, and `sums.rs` still allows the time of holding back, and ranges where each story could pin its value.
-- The nine planted bugs compile, and have not been played. Nor have the sweeps been run.
+- `sim/src/sides.rs` is off for good after any lost disk or change of layout. `sources.rs` now demands the sum there, and in a split of a tall tree. No planted bug is caught only by those.
+- `sim/src/verdict.rs` exempted a whole phone that had added under a lost total. It now allows only those adds.
+- `early_totals.rs` exempted the carrier from not waiting, and `sums.rs` allowed the time of holding back, and ranges. They no longer do.
+- `early-total-is-sought-at-once` survived when it was first played, and has a new script. The sweeps have not been run.
 
-They also found three things in the product or its promise:
+They also found two things in the product or its promise:
 
-- After any earlier loss, a total that stands for seven rounds begins an epoch even if the roll call then finds its writes.
 - The promise owes no sum over ledgers where links form no side, or a disk is lost during the split. The check of the wording showed that a tree cannot give the first. The second is not proved.
 - `status` reports what is still hidden, and not all that was lost.

@@ -4,7 +4,7 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 
 | Numbers | Fixed | Open | Entry |
 |---|---|---|---|
-| 1 to 10, 15, 18, 19: "current" | 1, 6 to 10, 18; 5 and 15 in part, by reading | 2, 19 | [current](bugs/current-while-lacking-counts.md) |
+| 1 to 10, 15, 18, 19: "current" | 1, 5 to 10, 15, 18 | 2, 19 | [current](bugs/current-while-lacking-counts.md) |
 | 3, 4, 11 to 14, 16, 17, 81, 82: sums, and the stall | 11, and 16 at its own load. The restated promises end 3, 4, 13, 14, 81 and 82 | 12; 17 was not tried | [promises](fewer-promises-about-counts.md), [late edges](doing-less-when-late.md) |
 | 20 to 26: a write lacks its past | 20, for new files; 21 for a batch that the edge has taken | 22 to 26 were not begun | [files](bugs/files-and-copies.md) |
 | 27 to 35: SQL files | 27 to 32 | 33 to 35 | the same |
@@ -47,9 +47,5 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 ## Tests that are still owed
 
 - The model test of a phone's whole life, and the holes through which 21 planted bugs survived.
-- The judge of every answer that says "current" runs only in `sim --slow-edges`. On other histories it failed four tests, of which one was read, and is a known issue.
 - The replay of `c662031f`'s transcripts supplies empty answers to a check's new inquiries, so it does not show that such an edge answers them.
-- The simulator hands each edge its starting rules, so it never replaces an assumed file. Without that, four tests failed. In seed 546 of the plain histories, the record that marks a file as assumed was damaged,
-  and its value, which nothing uses, was read without a report. Seeds 127 and 274 panicked too, with corrupt disks, and were not traced. In seed 86 with new files, an edge went from one first version to another, which by reading is the replacement itself.
-  The record should be decoded, and the judge should allow that one step.
 - No test shows that `status` tells two builds apart, or that an upgraded follower resumes from its slot.

@@ -20,18 +20,37 @@
 | One bulk write ended streams that found no room for it | An open stream waits for room | `one-bulk-write-ends-healthy-streams` |
 
 No periodic work was added. Each fix was switched off in turn, and its test then failed, with these exceptions. The two rules about ages fail their script only if both are off.
-The scripts for the returning keeper and the late mate pass either way. So did one of 63 edges for the link around a contact, which took minutes and is not kept. Those three fixes rest on reading.
+Those for the returning keeper and the late mate passed either way, and the link around a contact had none. All three fixes were incomplete.
 
-**The test for the whole kind.** `driftwood-lab sim --slow-edges` adds slow disks, starved edges, and links whose delay grows. The judge of all histories holds an edge only to its mates, and judges no counts after a lost disk.
-A second one (`sim/src/sources.rs`) holds pages and lists to every linked edge's edits, and to the safe counts of every keeper on the edge's side.
-Its first failure was its own: behind a queue of 4 s, a link that has just come up seems silent.
-Tried on other kinds of history, it failed four tests of the first 293. In the one that was read, lists lacked a safe count that the edge's pages had, after two lost disks. That is not traced.
+## The second round
+
+Each of these had been listed "by reading". Each script failed before its fix, and fails with its planted bug.
+
+| What went wrong | Why no script had shown it | Fix | Script |
+|---|---|---|---|
+| Reports were dated up to 1.6 s later than the evidence about mates | A growing delay makes evidence twice as old as it need be. It takes a link that passes hellos and no batch. | The allowance is deleted. Half of it paid for dating batches by rounds, and they are now dated to 50 ms. | `…owed_in_five_seconds_in_a_tall_tree_too` |
+| Above 1,029 edges, each level added 0.8 s to what was called current | It was not listed | Deleted. Such a cluster is sometimes not current. | The judge has no allowance either |
+| A returning keeper gave up after two questions, and took any totals for the answer | A stand-in had brought the batch itself | It asks its watchers in turn until one answers, and every comparison meanwhile includes its ledgers | `…not_current_until_a_watcher_answers` |
+| No link went around a contact that missed 16 edges | 21 edges will do, if 15 are dead | Its mates are tried at once, then every 5 s, and kept if they answer. The guess at which side the contact is on is deleted. | `counts_go_around_a_contact_that…` |
+
+**What the first costs.** Evidence about a mate is still up to a round old, so among 1,000 calm edges a total can be 4.0 s old by arithmetic, and not 3.2. That leaves 0.8 s for all delays on the way, where there were 1.6.
+A second hello to mates in each round would win back 0.4 s, for a ninth more hellos. It is not built.
+
+**The history with two lost disks** could not be played again. Its seed was not recorded, and at the commit that lists it, the judge was switched on in 342 tests, of which three failed, and none over a list.
+The one way that we found for a list to lack a safe count which a page has is `a_safe_batch_that_lost_both_disks…`: a phone sends the batch again, to a keeper that is alone. That keeper cannot tell it from a batch that was never safe, and no device may be sent one of those.
+It has published nothing, so nothing is owed, and the judge excuses it. With a link, the list has the count within a round. That this was the history is a guess.
+
+**The test for the whole kind.** Two judges look at each turn of every history in which an edge is current. One (`sim/src/currency.rs`) holds it to all that its mates showed. The other (`sim/src/sources.rs`) holds pages and lists to every linked edge's edits,
+and to the sum of the safe counts of every keeper on its side, after lost disks too. A quarter of all histories have slow disks, starved edges, and links whose delay grows.
+
+The second judge had two faults of its own. Behind a queue of 4 s, a link that has just come up seems silent. And it asked for adds that a destroyed ledger counts and does not publish until it is sealed.
+It looks at every pair of edges, so it first compares an edge with all that any other had, once in 0.8 s, and looks for excuses only if something is lacking.
 
 **Options.** A new kind of event for lateness would make a client of `c662031f` guess, so it is a field, on a `change` that does nothing. To share one step's memory among streams would end no stream either, but needs an account for each step.
 To take "current" away in place of linking around a contact is simpler, but leaves the edge without those counts for the whole split.
 
 ## What is left
 
-- **An edge with no link across a healed split** goes by its contacts' last reports, for up to 5 s. It cannot tell that the split has healed, but that is not forced: "not current" is true in both histories. That cure lets one dead edge take "current" from every other, so it is not built.
-- **Evidence about a mate is up to two rounds old without any fault.** A tall tree, or waves, leave no room for those in 5 s, so reports there are dated up to 1.6 s later than the evidence. A script with 15 edges in three levels did not show it. A fix needs more frequent hellos between mates, or gives up "current" in healthy large clusters.
+- **An edge with no link across a healed split** goes by its contacts' last reports, for up to 5 s. Until a message can reach it, it cannot tell a split that has healed from one that has not. "Not current" is true in both, but then one dead edge takes "current" from every other, which the promises exclude.
+  `…owes_the_other_side_after_five_seconds` shows the bound.
 - **An edge gives no list for 3 s after a pause.** To give it as not current takes one line, but has an edge that runs late build lists which phones then fetch again elsewhere. That was not measured in a large split, where it would matter.

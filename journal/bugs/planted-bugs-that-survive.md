@@ -5,6 +5,16 @@
 Three have a new test or assertion, which has not been run with its bug: `gap-in-the-redo-log-is-its-end`, `votes-for-a-date-never-lapse`, `call-of-any-size-is-one-write`.
 The first survived since the witness now reports the same damage, and the second since each vote in its story was replaced before it could lapse. The tests cost under a second.
 
+Two went with their code: `roll-call-gathers-no-evidence` and `third-copy-is-offered-as-new`. These are now caught by `sim/src/scripts/uncovered.rs`, whose scripts take away what had covered for the rule. The causes are from reading:
+
+| Planted bug | What covered for it |
+|---|---|
+| `safe-level-kept-from-devices` | Another edge echoed the level |
+| `safe-levels-are-not-repeated` | A link that comes back is sent all levels |
+| `unreached-totals-never-compared` | Answers to other questions have totals too |
+| `lost-copy-is-not-made-again` | The wiped stand-in fetched the batch as it caught up |
+| `new-edge-writes-to-its-empty-book` | The overlay showed the add at its own edge, and no other was read |
+
 These are holes, and their causes are not traced. A later guard may cover for some:
 
 - `holder-keeps-a-page-without-those-before`
@@ -15,13 +25,6 @@ These are holes, and their causes are not traced. A later guard may cover for so
 - `damaged-log-passes-for-torn`
 - `edge-that-lacks-edits-is-current`
 - `overlay-merged-under-an-old-root`
-- `unreached-totals-never-compared`
-- `safe-level-kept-from-devices`
 - `promotions-void-roll-calls`
-- `lost-copy-is-not-made-again`
-- `third-copy-is-offered-as-new`
-- `roll-call-gathers-no-evidence`
 - `third-disk-exposes-all-that-it-carries`
 - `empty-book-ends-a-carriers-sum`
-- `new-edge-writes-to-its-empty-book`
-- `safe-levels-are-not-repeated`
