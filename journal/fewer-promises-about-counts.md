@@ -66,7 +66,7 @@ Two checks read the tests, and ran nothing. Both found that the cases' judge of 
 
 - `sim/src/sides.rs` is off for good after any lost disk or change of layout. `sources.rs` now demands the sum there, and in a split of a tall tree. No planted bug is caught only by those.
 - `sim/src/verdict.rs` exempted a whole phone that had added under a lost total. It now allows only those adds.
-- `early_totals.rs` exempted the carrier from not waiting, and `sums.rs` allowed the time of holding back, and ranges. They no longer do.
+- `early_totals.rs` exempted the carrier from not waiting, and `sums.rs` allowed the time of holding back, and ranges. Only its random histories still have a range.
 - `early-total-is-sought-at-once` survived when it was first played, and has a new script. The sweeps have not been run.
 
 They also found two things in the product or its promise:

@@ -69,11 +69,8 @@ impl Story {
         assert!(world.visit(&[A, B, C])? >= Stage::Safe, "beside {:?}", self.other);
         self.holders[..lost_disks].iter().for_each(|&edge| world.wipe(edge));
         world.network.mend(&self.away);
-        match lost_disks {
-            // An edge shows an add over HTTP on top of the lost total.
-            3 => self.judge(added..=added + 5),
-            _ => self.judge(added + 5..=added + 5),
-        }
+        let count = if lost_disks == 3 { added } else { added + 5 };
+        self.judge(count..=count)
     }
 
     fn judge(mut self, count: RangeInclusive<u64>) -> Result<()> {
