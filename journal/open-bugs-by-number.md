@@ -4,7 +4,7 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 
 | Numbers | Fixed | Open | Entry |
 |---|---|---|---|
-| 1 to 10, 15, 18, 19: "current" | 1, 5 to 10, 15, 18 | 2, 19 | [current](bugs/current-while-lacking-counts.md) |
+| 1 to 10, 15, 18, 19: "current" | 1, 5 to 10, 15, 18. 2 is forced | 19 | [current](bugs/current-while-lacking-counts.md) |
 | 3, 4, 11 to 14, 16, 17, 81, 82: sums, and the stall | 11, and 16 at its own load. The restated promises end 3, 4, 13, 14, 81 and 82 | 12; 17 was not tried | [promises](fewer-promises-about-counts.md), [late edges](doing-less-when-late.md) |
 | 20 to 26: a write lacks its past | 20, for new files; 21 for a batch that the edge has taken | 22 to 26 were not begun | [files](bugs/files-and-copies.md) |
 | 27 to 35: SQL files | 27 to 32 | 33 to 35 | the same |
@@ -27,7 +27,7 @@ An independent check read the documents, and looked for one behaviour that is ri
 | Bug | Verdict |
 |---|---|
 | 29 over HTTP; 39 offline across a reboot; 55 for unlisted rows; 81 | Forced |
-| 2 | Not forced: an edge could say "not current" while any edge is silent. One dead edge then takes *current* from all, so the check would call it a choice |
+| 2 | Forced, by a second check. The first would have had an edge say "not current" while any edge is silent, which the promises about splits exclude |
 | 21 | Forced, said a second check: of a concurrent insert and remove, one has no effect under any rule |
 | Old machines cannot stop; seven or more of `c662031f`'s CAs | Forced |
 | 66, a running clone | Not forced: each write could have a random name, on three keepers for good. It is listed as a choice, and 67 as a known issue |

@@ -51,6 +51,6 @@ To take "current" away in place of linking around a contact is simpler, but leav
 
 ## What is left
 
-- **An edge with no link across a healed split** goes by its contacts' last reports, for up to 5 s. Until a message can reach it, it cannot tell a split that has healed from one that has not. "Not current" is true in both, but then one dead edge takes "current" from every other, which the promises exclude.
+- **An edge with no link across a healed split** goes by its contacts' last reports, for up to 5 s. Until a message can reach it, it cannot tell a split that has healed from one that has not. "Not current" is true in both, but then one dead edge takes "current" from every other, which the promises exclude. An independent check agreed, so it is a stop.
   `…owes_the_other_side_after_five_seconds` shows the bound.
 - **An edge gives no list for 3 s after a pause.** To give it as not current takes one line, but has an edge that runs late build lists which phones then fetch again elsewhere. That was not measured in a large split, where it would matter.
