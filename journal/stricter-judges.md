@@ -50,3 +50,8 @@ The four on slow links end with exact counts. Not played: 31000169 of `--seals -
 
 **A sync of 125 KB in `a_cluster_under_writes_takes_new_files_…` is not traced.** We played its imports and files by hand, under that load: plainly, with an edge paused, and with the phone at another edge each time.
 The first sync took 537 KB, or 586 beside a paused edge. The two files cost 2.6 and 8.4 KB every time. Those runs had no concurrent writer.
+
+## A retired keeper that lets go late
+
+Seed 56 of `--changes` said that an edge showed an add which had not reached three disks. All three keepers had held it. One then retired, the pair folded it, and the cluster grew again before the retired edge dropped its copy.
+The judge excused an add that "had more disks before the cluster shrank" only if the ledger was still a pair at that moment. It now does so too if the retired edge was its third disk.

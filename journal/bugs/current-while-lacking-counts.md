@@ -45,6 +45,10 @@ and to the sum of the safe counts of every keeper on its side, after lost disks 
 
 The second judge had two faults of its own. Behind a queue of 4 s, a link that has just come up seems silent. And it asked for adds that a destroyed ledger counts and does not publish until it is sealed.
 It looks at every pair of edges, so it first compares an edge with all that any other had, once in 0.8 s, and looks for excuses only if something is lacking.
+With that, and the lab's allocator, two tests of random histories took 38 and 24 CPU-seconds, where `58f34287` took 55 and 29. That is one run of each, on a busy machine.
+
+The simulator used to hand each edge its starting rules, and so never played an assumed file. Without that, the record that marks such a file was found to be read without being decoded, and now is.
+The judge allows a start to replace one first version by another. Two scripts that need the rules from beside the witness now ask for them.
 
 **Options.** A new kind of event for lateness would make a client of `c662031f` guess, so it is a field, on a `change` that does nothing. To share one step's memory among streams would end no stream either, but needs an account for each step.
 To take "current" away in place of linking around a contact is simpler, but leaves the edge without those counts for the whole split.

@@ -10,3 +10,20 @@ These loads shared four or five cores with other work, on a machine whose load w
 | With waves, before late edges sat them out | `scale/split-storm.toml` | The same after 12 s. |
 
 A saved edit may be lost with its only disk, and a list that is not current may be old. So the load tool, which knows nothing of starvation, may be asking more than is promised. But that is a guess: why the edit did not spread, and why syncs did not resume, are not known.
+
+## The edit that stays on one disk
+
+The simulator shows it. Five edges take adds and edits for two minutes. This is the longest that one edge's edit had no second disk, in seconds:
+
+| Its own turns | Its peers': 0 | 0.3 s | 1 s | 2.5 s | 6 s |
+|---|---|---|---|---|---|
+| 0 | under 0.3 | 0.3 | 1.8 | 9.3 | 97 |
+| 1 s | 2.7 | 2.7 | 4.5 | 13 | 73 |
+| 2.5 s | 7.2 | 7.5 | 8.1 | 22 | 42 |
+| 6 s | 18 | 18 | 19 | 26 | 78 |
+
+A starved writer costs three of its turns, for the news, the question and the answer. Starved peers cost far more than that, and the cause is not traced.
+Their questions came 12 s apart, and asked for ever more authors' edits. That suggests answers which wait for earlier edits, and which `Edits::fetch` drops when it takes the next question for lost.
+Two cures are untried: to keep such an answer, and to have the writer send a lone edit unasked.
+
+No history with slow disks or starved edges had an old answer that was called current.

@@ -73,7 +73,11 @@ impl World {
                 if !are_lost && self.layout.ledgers().any(|it| it == stamp.ledger) {
                     let keepers = self.layout.keepers(stamp.ledger).len();
                     spread.left_out = spread.left_out.max(DISKS.saturating_sub(keepers));
-                    spread.has_shrunk |= keepers < DISKS;
+                    // A retired third keeper may let go only after the cluster has grown again.
+                    let was_third = self.layout.is_retired(seat)
+                        && spread.left_out > 0
+                        && spread.holders.len() + 1 >= DISKS;
+                    spread.has_shrunk |= keepers < DISKS || was_third;
                 }
             }
             if is_held && spread.holders.insert(seat) {

@@ -41,6 +41,7 @@ fn a_keeper_in_doubt_that_counts_past_a_gap_gets_what_its_mates_have() -> Result
     let routes = world.isolate(A);
     world.wipe(A);
     world.run_for(1000)?;
+    world.recall_rules(A);
     fold_a_probe(&mut world)?;
     assert_eq!(world.status(A).ledgers[0].gaps, 1, "the script has gone astray");
     world.network.mend(&routes);

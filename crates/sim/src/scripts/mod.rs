@@ -56,6 +56,7 @@ use strum::VariantArray;
 use super::{
     Summary,
     copies::{Excuse, Name, UpdateStamp},
+    edges::EdgeNode,
     faults::{Fault, Undo},
     mix::{Mix, Weather},
     network::Route,
@@ -241,6 +242,14 @@ impl World {
 
     fn wipe(&mut self, edge: EdgeId) {
         self.replace_disk(edge, Default::default());
+    }
+
+    /// Gives a running edge on an empty disk the rules that a real one keeps beside its witness.
+    fn recall_rules(&mut self, edge: EdgeId) {
+        let now = self.now;
+        let EdgeNode { process, disk, .. } = self.node(edge);
+        let core = &mut process.as_mut().expect("it runs").edge;
+        core.recall_rules(&core.charter().rules(), now, disk);
     }
 
     fn hold(&mut self, route: Route) {

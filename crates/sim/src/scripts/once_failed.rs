@@ -54,6 +54,8 @@ fn a_fork_at_the_first_start_does_not_make_a_new_ledger_look_destroyed() -> Resu
     let mut world = World::new(1, Mix::quiet(3));
     let routes = [A, B, C].map(|edge| world.isolate(edge)).concat();
     world.install_phones()?;
+    world.run_for(0)?;
+    [A, B].into_iter().for_each(|edge| world.recall_rules(edge));
     world.add_impressions(0, 1)?;
     let clone = world.fork_phone()?;
     for (phone, amount, edge) in [(0, 10, A), (clone, 100, B)] {

@@ -1,5 +1,7 @@
 //! Slow links and slow disks cost only the time that they must.
 
+use std::collections::BTreeMap;
+
 use driftwood_lattice::Lattice;
 
 use super::{super::network::Capacity, *};
@@ -375,4 +377,45 @@ fn every_promise_holds_on_links_where_messages_queue() {
     let histories = (0..100).into_par_iter().map(|seed| play(seed, mix(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+}
+
+/// For a minute all edges take adds and edits, while B's turns take `own_ms`, and the others' `others_ms`.
+/// An edit needs three messages to reach a peer, and each may wait for a turn at either end.
+fn watch_edits_leave(own_ms: u64, others_ms: u64) -> Result<()> {
+    let mut world = settled(5)?;
+    for edge in world.seats() {
+        world.node(edge).turn_ms = if edge == B { own_ms } else { others_ms };
+    }
+    let most_ms = 1000 + 4 * (own_ms + others_ms);
+    let (mut lone_since, mut inserts) = (BTreeMap::new(), Vec::new());
+    for (step, edge) in (0..200).zip(Vec::from_iter(world.seats()).into_iter().cycle()) {
+        let add = world.tally_write((relation("impressions"), 0, TallyOp::Add(1)));
+        world.write_at(edge, add, false);
+        if step % 4 == 0 {
+            let insert = world.insert_tracer();
+            inserts.extend((edge == B).then_some(world.record.claims.len()));
+            world.write_at(edge, insert, false);
+        }
+        world.run_for(300)?;
+        for &claim in &inserts {
+            let holds = |it: &&EdgeNode| it.disk.contents().holds(&world.record.claims[claim]);
+            if world.edges.iter().filter(holds).count() == 1 {
+                let lone_ms = world.now - *lone_since.entry(claim).or_insert(world.now);
+                assert!(lone_ms <= most_ms, "an edit stays on one disk for {lone_ms} ms");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_saved_edit_leaves_a_starved_edge_within_a_few_turns() -> Result<()> {
+    let turns_ms = [(0, 1000), (1000, 0), (1000, 1000), (6000, 0)];
+    turns_ms.into_iter().try_for_each(|(own_ms, others_ms)| watch_edits_leave(own_ms, others_ms))
+}
+
+#[test]
+#[should_panic(expected = "an edit stays on one disk")]
+fn known_issue_a_saved_edit_stays_on_one_disk_while_all_its_peers_are_starved() {
+    watch_edits_leave(0, 6000).unwrap();
 }
