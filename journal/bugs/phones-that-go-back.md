@@ -71,4 +71,4 @@ If a copy does deliver the write at one keeper as another takes the withdrawal, 
 ## The model test
 
 `driftwood/tests/device/life/` plays a phone's life on the real library and real edges. Each write also counts a key of its own. So the end shows which writes counted, and every other tally must be exactly what those give.
-It does not draw damage, partitions between edges or lost edges' disks, nor a second rollback before a safe sync.
+It does not draw partitions between edges, nor a second rollback before a safe sync.

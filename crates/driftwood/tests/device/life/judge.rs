@@ -87,6 +87,12 @@ impl Judge {
         self.has_had_an_image |= kind == Restore::Image;
     }
 
+    /// It may cost a reset, and no write.
+    pub fn note_damage(&mut self) {
+        self.forget_lists();
+        self.resets = None;
+    }
+
     pub fn note_sync(&mut self, phone: &Phone, report: &SyncReport) {
         self.look(phone);
         if report.current {

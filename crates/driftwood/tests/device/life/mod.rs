@@ -1,8 +1,8 @@
 //! A phone's whole life, drawn from a seed, on the real library and real edges.
 //!
 //! A life has every kind of write, syncs over links that break, clock changes, new SQL files, games, roles and
-//! claims, backups, restores, a full disk, and restarts of the phone and of edges. Most of those also come between
-//! two requests of a sync. After each step no list has gone back, and a restart would change no read. In the end
+//! claims, backups, restores, a full or damaged disk, restarts, and edges that stop or lose their disks. Those also
+//! come between two requests of a sync. After each step no list has gone back, and a restart would change no read. In the end
 //! every saved write has had its effect, once, or has been reported.
 //!
 //! A seed fixes the steps, and not their timing. `SEEDS=100..200` plays other lives.
@@ -107,7 +107,11 @@ impl Life {
             // A second rollback with writes in between is a stop of the promises.
             _ if phone.may_share_stamps => return,
             92 => phone.reboot(world),
-            93..97 => phone.back_up(world),
+            93 => {
+                self.judge.note_damage();
+                phone.damage(rng.random_range(0..1 << 20))
+            }
+            94..97 => phone.back_up(world),
             _ => {
                 let kinds =
                     [Restore::Folder, Restore::WithWitness, Restore::InPlace, Restore::Image];
@@ -199,5 +203,6 @@ impl Life {
         });
         assert!(phone.stages().all(|(_, stage)| stage != Stage::Saved));
         self.judge.conclude(phone, world);
+        println!("seed {}: {:?}", self.seed, phone.device.status().unwrap());
     }
 }

@@ -128,6 +128,21 @@ impl Phone {
         "restart".into()
     }
 
+    /// Flips a bit of the database, and opens it again.
+    pub fn damage(&mut self, place: usize) -> String {
+        self.limit_disk(false);
+        self.while_closed(|phone| {
+            let path = phone.folder.join("driftwood.db");
+            let mut file = fs::read(&path).unwrap();
+            let used = Vec::from_iter((0..file.len()).filter(|&at| file[at] != 0));
+            file[used[place % used.len()]] ^= 1;
+            fs::write(path, file).unwrap();
+            let opened = Device::open(&phone.folder, phone.config.clone());
+            assert!(matches!(opened, Ok(_) | Err(Error::WritesLost)), "{:?}", opened.err());
+        });
+        format!("damage at {place}")
+    }
+
     pub fn update_game(&mut self, number: usize) -> String {
         self.config.app = file(number);
         self.restart();

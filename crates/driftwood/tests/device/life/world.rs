@@ -169,6 +169,13 @@ impl World {
         let seat = rng.random_range(1..3);
         if self.stopped.is_some() || self.size == 1 {
             self.start_every_edge();
+        } else if rng.random_ratio(1, 3) {
+            self.edges.stop_edge(seat);
+            std::fs::remove_dir_all(self.folder.data_path(seat)).unwrap();
+            self.edges.start_edge(seat);
+            let client = Client::only_at(&self.operator_profile(), seat.into()).unwrap();
+            client.with_patience(PATIENCE).ready().unwrap();
+            return format!("edge {seat} has lost its disk");
         } else {
             self.edges.stop_edge(*self.stopped.insert(seat));
         }
