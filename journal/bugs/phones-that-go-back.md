@@ -5,12 +5,15 @@
 | Bug | Outcome | Test |
 |---|---|---|
 | A restore in place loses safe writes | Fixed | `phone-restored-in-place-loses-safe-writes`, `the_birthmark_outlasts_a_launch_but_not_a_boot_or_a_restore_in_place` |
-| 66, an image of a disk | Fixed on Linux and Android | The same unit test, with made-up boots. No real image was booted |
+| 66, an image of a disk | Fixed | The same unit test, with made-up boots. No real image was booted, and the code for Apple's systems and Windows has never run |
 | 67, a rollback that the phone cannot see | The loss is reported, and avoided if it syncs first | `forks.rs`: `an_image_is_not_told_safe…`, `an_image_that_syncs_before_it_writes_loses_nothing` |
-| 66 and 67, a running clone, or two rollbacks | Open, and [argued to be forced](#what-no-replica-can-tell) | |
+| 67, two rollbacks | Fixed | `an_image_is_not_told_safe_though_it_has_been_rebooted_or_restored_since_it_wrote` |
+| 66 and 67, a running clone | The loss is forced. [The word "safe" is open](#a-running-clone) | `known_issue_a_running_clone_that_makes_the_same_writes_is_told_safe` |
+| 74, a phone's log loses its end | Fixed: each write syncs the spare | `damaged_last_commit_before_a_power_cut_is_lost_silently` |
 | 49, damage takes a page | Fixed | `damage_to_one_copy_of_a_write_costs_no_write` |
 | 51, a restored phone delivers a refused write | Fixed, where edges have this release | `a_restored_phone_neither_delivers_a_write_that_was_refused_nor_calls_it_safe` |
-| A set write from a forgotten history, or under an old write-only grant | Open, and argued to be forced | |
+| 20, a set write from a forgotten history | Forced | |
+| 20, a write-only grant | Reported, as `blind` | `a_phone_reports_each_write_to_a_set_that_it_may_not_read` |
 | 55, beyond 256 KB | Open. None of [its five fixes](../carrying-the-basis.md#what-is-still-wrong) is simple, and each case only delays a removal | |
 
 ## Evidence of a copy
@@ -44,8 +47,21 @@ Until it writes, such a device also asks how its writer stands, in a request tha
 
 - **A running clone.** With the same random numbers, two twins that each save one write send the bytes of one phone that retries.
 - **The loss in an unseen rollback.** Keepers have a fixed number of bits for a device, so two long lives leave them the same. An image that holds a write of the one, and an image that makes that write anew in the other, send the same bytes.
-- **Two rollbacks.** A restored backup whose original wrote on is told "safe", and the second history above can end in such a backup. To doubt both would keep every such phone's syncs from being safe until its game discards.
-- **A set's forgotten or unreadable history.** The folder is that of a phone which wrote offline before the removal, and that write must lose.
+- **A set's forgotten history.** The folder is that of a phone which wrote offline before the removal, and that write must lose.
+
+An independent check accepted those three, and refuted two more claims.
+
+- **Two rollbacks.** We argued that a restored backup must be told "safe", and that an image can end in one. But "in doubt" is true of both. A device that can go back unnoticed now says so. Others do not, since only a running clone could have shared their stamps, and restored backups are common on phones.
+- **A write-only grant.** To report every write to the set leaks nothing. `status` only notes the grant: to fail would stop scripts that wait for a running cluster to be well.
+
+## A running clone
+
+Twins that share their memory share their tag, but as a rule not their later random numbers. So "safe" for equal writes is not forced. Neither cure is built.
+
+| Option | Cost |
+|---|---|
+| An empty write with a fresh tag, before new writes are first sent | A commit before each upload. And a stamp is also a write id, so no write can be empty. On a real write, the tag would differ from that of a backup which holds the write without it. |
+| A fresh tag at each write, which moves on with the next until it may have been sent | A batch for each launch on every phone, or that same commit. A backup from the middle of a launch would look like a twin. |
 
 ## Damage
 
@@ -71,4 +87,4 @@ If a copy does deliver the write at one keeper as another takes the withdrawal, 
 ## The model test
 
 `driftwood/tests/device/life/` plays a phone's life on the real library and real edges. Each write also counts a key of its own. So the end shows which writes counted, and every other tally must be exactly what those give.
-It does not draw partitions between edges, nor a second rollback before a safe sync.
+It does not draw partitions between edges, nor a running clone. And a life is shorter than the 15 s that a refusal takes, so its declined writes only wait.

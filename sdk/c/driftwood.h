@@ -188,6 +188,8 @@ typedef struct DriftwoodStatus {
   uint64_t refused;
   // How many writes count nowhere, since their day closed before they were safe, and no export has them.
   uint64_t expired;
+  // How many inserts and removes it has made in a set that its role may not read. Each may have no effect.
+  uint64_t blind;
 } DriftwoodStatus;
 
 // What one write or one download did. Free both lists of rows.

@@ -1,4 +1,4 @@
-//! Writing. Cost: one small commit and one fsync for each call, however many writes it holds.
+//! Writing. Cost: one small commit and two fsyncs for each call, however many writes it holds.
 
 use driftwood_store::Term;
 

@@ -2,7 +2,7 @@
 //!
 //! Only a salvage believes it, and takes it for old. So a crash between a commit and the write of this
 //! file does no harm. A database that is behind it is salvaged.
-//! Cost: one small write after each commit, and an fsync only when the spare's outline has changed.
+//! Cost: one small write after each commit, and an fsync when the spare's outline has changed, as by a write.
 
 use std::fs;
 use std::io::{self, Write};

@@ -199,7 +199,7 @@ impl Witness {
     }
 
     pub(crate) fn birthmark(&self) -> u64 {
-        birthmark::of(&self.folder, &self.path, self.pedigree, self.boot)
+        birthmark::of(&self.folder, &self.path, self.pedigree, self.boot.or_else(boot::name))
     }
 
     /// Whether a snapshot may take both it and the folder back, and leave the birthmark as it was.

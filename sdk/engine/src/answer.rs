@@ -86,6 +86,7 @@ impl Answer {
             "lastSyncMs": status.last_sync_ms,
             "writers": status.writers,
             "forks": status.forks,
+            "blind": status.blind,
         }))
     }
 

@@ -80,6 +80,8 @@ export interface Status {
   writers: number;
   /** How many of them a copy of the device has used too. */
   forks: number;
+  /** How many inserts and removes it has made in a set that its role may not read. Each may have no effect. */
+  blind: number;
 }
 
 /** How a sync ended, if any edge served it. */

@@ -39,6 +39,8 @@ pub struct Status {
     pub refused: u64,
     /// How many writes count nowhere, since their day closed before they were safe, and no export has them.
     pub expired: u64,
+    /// How many inserts and removes it has made in a set that its role may not read. Each may have no effect.
+    pub blind: u64,
 }
 
 #[uniffi::export]
@@ -155,6 +157,7 @@ impl Device {
             waiting,
             refused,
             expired,
+            blind,
             ..
         } = self.device.status()?;
         Ok(Status {
@@ -167,6 +170,7 @@ impl Device {
             waiting,
             refused,
             expired,
+            blind,
         })
     }
 

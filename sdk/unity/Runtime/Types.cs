@@ -128,7 +128,7 @@ namespace Driftwood
     /// <summary>How far a device's writes have come. driftwood.h explains each field.</summary>
     public struct Status
     {
-        public ulong Saved, Safe, LastSyncMs, Writers, Forks, InDoubt, Waiting, Refused, Expired;
+        public ulong Saved, Safe, LastSyncMs, Writers, Forks, InDoubt, Waiting, Refused, Expired, Blind;
     }
 
     /// <summary>What to do about a failure. docs/building/sdk.md explains each.</summary>

@@ -212,6 +212,12 @@ fn status(device: &Device) -> Result<Answer> {
         text +=
             &format!("\nExpired: {}. Their day had closed before they were safe.", status.expired);
     }
+    if status.blind > 0 {
+        text += &format!(
+            "\nBlind: {}. They are to a set that this role may not read, and may have no effect.",
+            status.blind
+        );
+    }
     if status.forks > 0 {
         text += "\nThis device was cloned together with its witness, and some writes may be lost.";
     }

@@ -59,6 +59,12 @@ impl App {
         Err(locate(self.source(), name, None, message, &help))
     }
 
+    /// Each role that may write a set and is sent nothing of it, with that set. Only an earlier release took such a grant.
+    pub fn blind_set_grants(&self) -> impl Iterator<Item = (&str, &str)> {
+        let blind = self.grants().iter().filter(|it| self.writes_set_blindly(it));
+        blind.map(|it| (it.role.as_str(), self[it.relation].name.as_str()))
+    }
+
     fn writes_set_blindly(&self, &Grant { ref role, relation: set, .. }: &Grant) -> bool {
         let shows_it = |id| self.may_read(role, id) && self.variables_of(id).contains(&set);
         self.get(set).is_some_and(|it| it.tally_kind() == Some(TallyKind::Set) && !it.is_local())

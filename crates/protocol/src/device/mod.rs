@@ -11,6 +11,7 @@
 //!   doubtful disk vouched for while its old stream is still open.
 
 mod allowance;
+mod blind;
 mod carried;
 mod claims;
 mod days;

@@ -32,6 +32,9 @@ pub(super) struct Outbox {
     gaps: Gaps,
     #[serde(skip)]
     withdrawals: Withdrawals,
+    /// The folder is of a kind that can go back unnoticed.
+    #[serde(skip)]
+    pub is_wary: bool,
 }
 
 impl Outbox {
@@ -112,7 +115,7 @@ impl Outbox {
             return Ok(());
         };
         let (safe_before, folded_before) = (stream.safe, stream.folded);
-        self.forks += u64::from(stream.find_fork(disk, receipt, end)?);
+        self.forks += u64::from(stream.find_fork(disk, receipt, end, self.is_wary)?);
         if let Some(folded) =
             receipt.standing.map(|it| it.folded).filter(|it| it.after <= stream.folded)
         {

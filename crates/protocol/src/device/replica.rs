@@ -38,6 +38,8 @@ pub struct Device {
     pub(super) clock: Clock,
     /// As [`Status::expired`].
     pub(super) expired: u64,
+    /// As [`Status::blind`].
+    pub(super) blind: u64,
     pub(super) unreflected: UnreflectedLedgers,
     pub(super) tokens: SavedTokens,
     /// The next sync offers every waiting write, since the token or the SQL file may have changed.
@@ -117,6 +119,7 @@ impl Device {
             losses: Losses::load(disk)?,
             clock: Clock::load(disk)?,
             expired: super::expired::load(disk)?,
+            blind: super::blind::load(disk)?,
             unreflected: UnreflectedLedgers::load(disk)?,
             recalled,
             suspects_rollback: false,
@@ -149,8 +152,9 @@ impl Device {
     /// Until the device writes, each sync asks how its writer stands, so that it takes a fresh one if
     /// another copy has written on. If it writes first, that write gets a random tag. Whatever is then
     /// lost is in doubt, even if the other copy has made the very same writes. The tag ends a batch.
+    /// If it is a restored backup, so are its unverified writes, once the original has written past them.
     pub fn suspect_rollback(&mut self) {
-        self.suspects_rollback = true;
+        (self.suspects_rollback, self.record.outbox.is_wary) = (true, true);
     }
 
     /// The first byte of the keys that hold the unfolded writes. Only those cannot be fetched again.
@@ -169,7 +173,7 @@ impl Device {
         writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
     ) -> Result<WriteId, DeviceError> {
         let (mut levels, mut grants) = (BTreeMap::new(), BTreeMap::new());
-        let (writes, mut updates) = (Vec::from_iter(writes), Vec::new());
+        let (writes, mut updates, mut blind) = (Vec::from_iter(writes), Vec::new(), 0);
         self.recall_keys(disk, writes.iter().map(|(tally, key, _)| (*tally, key)));
         for (tally, key, op) in writes {
             let name = || self.app[tally].name.clone();
@@ -197,6 +201,8 @@ impl Device {
             });
             let (lane, amount) =
                 kind.amount(op, level).map_err(|why| DeviceError::WrongOperation(name(), why))?;
+            // A remove of a key that it has never seen makes no update at all.
+            blind += u64::from(self.writes_blindly(tally));
             if amount == 0 {
                 continue;
             }
@@ -211,7 +217,7 @@ impl Device {
             }
             updates.extend((!is_local).then_some(update));
         }
-        let is_change = !levels.is_empty();
+        let is_change = !levels.is_empty() || blind > 0;
         if !updates.is_empty() {
             for (&tally, grants) in &grants {
                 let fits =
@@ -239,6 +245,7 @@ impl Device {
             }
         }
         if is_change {
+            self.note_blind(disk, blind);
             levels.retain(|(tally, key), _| {
                 self.app[*tally].is_live() && !self.holder().has_closed(*tally, key)
             });
@@ -398,6 +405,7 @@ impl Device {
             waiting: outbox.waiting().len(),
             refused: outbox.refused(),
             expired: self.expired,
+            blind: self.blind,
             last_sync_ms: *last_sync_ms,
             home: homing.home,
             writers: outbox.writers,

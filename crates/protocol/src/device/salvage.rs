@@ -48,8 +48,8 @@ pub struct Salvaged {
 pub struct Spare {
     /// What to give [`Device::salvage`].
     pub bytes: Bytes,
-    /// How many writers the device has taken, and what it holds. While those stay, an older spare
-    /// will do nearly as well, since the outbox shows how far a writer has come.
+    /// How many updates the device has saved, and what it holds. While those stay, an older spare
+    /// will do nearly as well. One that lacks a write cannot show that a log has lost that write.
     pub outline: (u64, Vec<RelationId>),
 }
 
@@ -58,7 +58,7 @@ impl Device {
     pub fn spare(&self) -> Spare {
         let held = Vec::from_iter(self.subscribed());
         let bytes = stored::encode(&(STORAGE_VERSION, &held, stored::encode(&self.record)));
-        Spare { bytes, outline: (self.record.outbox.writers, held) }
+        Spare { bytes, outline: (self.record.outbox.saved, held) }
     }
 
     /// Whether `spare` knows of writes that `disk` lacks, as when the one page that they changed has gone back.

@@ -42,6 +42,9 @@ pub struct Status {
     /// How many were not yet safe when their day closed, in a tally that is not exported. They count nowhere,
     /// though they are handed over as ever.
     pub expired: u64,
+    /// How many operations it has made on a `SET` that its role may not read. Each has no effect if others have
+    /// given its key a longer history than a view has brought the device, though it is safe.
+    pub blind: u64,
     /// When a sync last ended with the writes safe or in doubt, and the views current, by the caller's clock.
     pub last_sync_ms: Option<u64>,
     /// The ledger that counts the next write.

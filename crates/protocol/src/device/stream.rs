@@ -127,6 +127,7 @@ impl Stream {
         disk: &mut dyn Storage,
         receipt: Receipt,
         end: u64,
+        is_wary: bool,
     ) -> Result<bool, OpenError> {
         let Some(standing) = receipt.standing.filter(|_| !self.forked) else {
             return Ok(false);
@@ -135,7 +136,7 @@ impl Stream {
         for mark in
             [standing.applied.end].into_iter().chain(receipt.further).chain(standing.summarized)
         {
-            if differs_at.is_none() && self.disowns(disk, mark)? {
+            if differs_at.is_none() && self.disowns(disk, mark, is_wary)? {
                 differs_at = Some(mark.seq);
             }
         }
@@ -148,10 +149,16 @@ impl Stream {
 
     /// Whether a keeper that has counted up to `applied` has counted updates of someone else's.
     ///
-    /// A closed stream may be a restored copy's, whose original rightly wrote on.
-    fn disowns(&self, disk: &mut dyn Storage, applied: Mark) -> Result<bool, OpenError> {
+    /// A closed stream may be a restored copy's, whose original rightly wrote on. But a folder that
+    /// `is_wary` may have gone back unnoticed before that, so it believes only what a hash has verified.
+    fn disowns(
+        &self,
+        disk: &mut dyn Storage,
+        applied: Mark,
+        is_wary: bool,
+    ) -> Result<bool, OpenError> {
         if applied.seq > self.head.seq {
-            return Ok(self.open);
+            return Ok(self.open || is_wary && self.verified.max(self.folded) < self.head.seq);
         }
         Ok(applied.seq >= self.folded
             && self.read(disk, applied.seq, applied.seq)?.0.contradicts(applied))

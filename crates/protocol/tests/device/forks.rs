@@ -228,3 +228,31 @@ fn tags_cost_no_writer_and_no_request_and_no_backup_takes_them_for_a_fork() {
     let status = phone.device.status();
     assert_eq!((status.writers, status.forks, cluster.settled_count(2)), (1, 0, total));
 }
+
+#[test]
+fn an_image_is_not_told_safe_though_it_has_been_rebooted_or_restored_since_it_wrote() {
+    for (writes, seat) in [(2, 0), (2, 4), (5, 1)] {
+        let mut cluster = Cluster::new(6);
+        let (mut phone, mut image) = wary_twins(&mut cluster);
+        phone.show(2, 5);
+        phone.drain(&mut cluster, 0);
+        let write = image.show(3, writes);
+        image.restore(&image.disk.clone());
+        image.device.suspect_rollback();
+        assert!(!image.sync(&mut cluster, seat).safe);
+        assert_eq!(image.device.stage(write), Stage::InDoubt);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a lost write is called safe")]
+fn known_issue_a_running_clone_that_makes_the_same_writes_is_told_safe() {
+    let mut cluster = Cluster::new(3);
+    // Neither is launched again, so neither tags a write.
+    let (mut phone, mut clone) = twins(&mut cluster);
+    phone.show(2, 1);
+    phone.drain(&mut cluster, 0);
+    clone.show(2, 1);
+    let is_safe = clone.sync(&mut cluster, 0).safe;
+    assert!(!is_safe || cluster.settled_count(2) == 2, "a lost write is called safe");
+}

@@ -224,3 +224,16 @@ fn an_edge_that_reaches_no_keeper_writes_on_from_a_phones_write_that_it_only_car
         assert_eq!(muted(&mut cluster), [2]);
     }
 }
+
+#[test]
+fn a_phone_reports_each_write_to_a_set_that_it_may_not_read() {
+    let grants = "GRANT INSERT ON muted TO guest; GRANT SELECT ON low TO guest;";
+    let app = Arc::new(App::from_sql(&[VARIABLES, VIEWS, grants].concat()).unwrap());
+    for (role, blind) in [("guest", 2), ("phone", 0)] {
+        let mut phone = Phone::built_with(app.clone(), "ann", role);
+        write(&mut phone, 100, TallyOp::Insert);
+        write(&mut phone, 101, TallyOp::Remove);
+        phone.update(app.clone());
+        assert_eq!(phone.device.status().blind, blind);
+    }
+}

@@ -194,12 +194,13 @@ impl State {
 
     async fn load(&mut self) -> Result<Box<Core>, Error> {
         // A browser has no place for a witness that a copy of its profile would not take along. A
-        // new writer at each load would cost a mark each time, so the storage is believed.
+        // new writer at each load would cost a mark each time, so it keeps its writer, warily.
         let start = Start { vouched: true, entropy: host::random() };
         let opened = migrate(self.version, &mut self.disk).and_then(|()| {
             Core::open(self.app.clone(), &self.token.identity, start, &mut self.disk)
         });
         let mut core = Box::new(opened.inspect_err(|_| self.disk.roll_back())?);
+        core.suspect_rollback();
         self.commit(Commit::WhenThereIsRoom).await?;
         self.version = STORAGE_VERSION;
         self.queues.reset().for_each(|relation| core.watch(relation));

@@ -52,7 +52,17 @@ pub fn look(given: &Profile, progress: &ProgressBar) -> Result<Surveyed> {
     let report = |(seat, answer): (usize, Result<_, Error>)| {
         EdgeReport::new(seat as u16, profile.edges[seat].clone(), answer.map_err(describe))
     };
-    let cluster = ClusterStatus::new(answers.into_iter().map(report).collect(), &charter.layout);
+    let mut cluster =
+        ClusterStatus::new(answers.into_iter().map(report).collect(), &charter.layout);
+    if let Some(version) = charter.versions.current() {
+        let grants = std::collections::BTreeSet::from_iter(version.app.blind_set_grants());
+        cluster.notes.extend(grants.into_iter().map(|(role, set)| {
+            format!(
+                "`{role}` may write the set `{set}` but not read it, so its devices' writes to keys \
+                 that others have written have no effect; GRANT SELECT ON {set} TO {role}"
+            )
+        }));
+    }
     Ok(Surveyed { cluster, charter, informant, profile })
 }
 

@@ -165,7 +165,9 @@ impl Judge {
                 1 => told.is_saved && !has(Stage::Refused),
                 _ => false,
             };
-            if !is_right || has(Stage::InDoubt) && !self.may_have_lost_writes() {
+            // A backup cannot verify what its original has delivered, but that still counts.
+            let may_doubt = self.may_have_lost_writes() || self.restores > 0 && count == 1;
+            if !is_right || has(Stage::InDoubt) && !may_doubt {
                 let stage = held.get(&number);
                 return Err(format!("write {number} counts {count} times, as {stage:?}: {told:?}"));
             }

@@ -83,10 +83,17 @@ impl Life {
     fn step(&mut self) {
         let (rng, phone, world) = (&mut self.rng, &mut self.phone, &mut self.world);
         let what = match rng.random_range(0..100) {
-            0..40 => return self.write(),
+            0..36 => return self.write(),
+            36..40 => {
+                // These are saved before the phone hears of the policy.
+                world.apply(FILES - 1);
+                phone.update_game(0);
+                self.tell("a policy, and a game without it");
+                return (0..4).for_each(|_| self.write());
+            }
             40..56 => world.edit(rng),
             56..60 => world.stop_or_start_an_edge(rng),
-            60..64 => world.apply(rng.random_range(0..FILES)),
+            60..64 => world.apply(rng.random_range(0..=FILES).min(FILES - 1)),
             64..69 => phone.set_clock(*[-400, -1, 0, 0, 1, 3].choose(rng).unwrap()),
             69..76 => {
                 let role = if rng.random_ratio(1, 4) { "guest" } else { "phone" };
@@ -104,8 +111,6 @@ impl Life {
                 self.judge.look(phone);
                 phone.discard()
             }
-            // A second rollback with writes in between is a stop of the promises.
-            _ if phone.may_share_stamps => return,
             92 => phone.reboot(world),
             93 => {
                 self.judge.note_damage();
@@ -176,7 +181,6 @@ impl Life {
         std::mem::swap(&mut self.rng, &mut later);
         let is_whole = meddles_at.is_none_or(|at| requests < at);
         if let Some(report) = report.ok().filter(|_| is_whole) {
-            self.phone.may_share_stamps &= !report.safe;
             self.judge.note_sync(&self.phone, &report);
         }
     }

@@ -38,8 +38,6 @@ pub struct Phone {
     /// The number and the id of each write that this folder has saved.
     writes: Vec<(i64, WriteId)>,
     backup: Option<Vec<(i64, WriteId)>>,
-    /// It runs on an image, and has had no safe sync since.
-    pub may_share_stamps: bool,
 }
 
 impl Phone {
@@ -56,8 +54,8 @@ impl Phone {
         let folder = world.path("phone");
         let device = Device::open(&folder, config.clone()).unwrap();
         HELD.iter().for_each(|name| device.subscribe(name).unwrap());
-        let (team, writes, backup, may_share_stamps) = Default::default();
-        Self { device, folder, config, days_ahead, team, writes, backup, may_share_stamps }
+        let (team, writes, backup) = Default::default();
+        Self { device, folder, config, days_ahead, team, writes, backup }
     }
 
     pub fn write(&mut self, number: i64, writes: &[Write]) -> Result<WriteId, Error> {
@@ -188,7 +186,7 @@ impl Phone {
                 }
             }
         });
-        (self.writes, self.may_share_stamps) = (writes, kind == Restore::Image);
+        self.writes = writes;
         format!("restore: {kind:?}")
     }
 
