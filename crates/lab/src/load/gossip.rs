@@ -28,6 +28,8 @@ struct Meter {
     total_bytes: u64,
     /// For each second since the start, what was newly seen in it.
     bytes_by_second: Vec<u64>,
+    /// The most that one of its processes has joined.
+    roll_calls: u64,
 }
 
 /// Bytes a second.
@@ -66,6 +68,11 @@ impl Gossip {
         meter.total_bytes
     }
 
+    /// How many roll calls an edge has joined, at most.
+    pub fn roll_calls(&self) -> u64 {
+        self.edges.iter().map(|meter| meter.lock().roll_calls).max().unwrap_or(0)
+    }
+
     /// The busiest minute of a load of this length, or all of a shorter one.
     pub fn busiest(&self, duration_s: f64) -> Busiest {
         let mut by_second = vec![0; self.start.elapsed().as_secs() as usize + 1];
@@ -87,6 +94,8 @@ impl Gossip {
 
 impl Meter {
     fn note(&mut self, status: &EdgeStatus, second: usize) {
+        self.roll_calls =
+            self.roll_calls.max(status.events.get("roll_calls").copied().unwrap_or(0));
         // Batches are counted once they are whole, so this can run a little ahead, then stall.
         let count = status.received.wire_bytes.saturating_sub(status.received.batch_bytes);
         let Some((uptime_s, counted)) = self.last else {

@@ -81,6 +81,7 @@ pub struct Report {
     gossip_bytes_per_edge_s: f64,
     gossip_bytes_max_edge_s: f64,
     idle_gossip_bytes_per_edge_s: Option<f64>,
+    roll_calls: u64,
     ledger_bytes_per_phone: Option<f64>,
     edits_accepted: u64,
     edits_refused: u64,
@@ -193,6 +194,7 @@ impl Report {
             gossip_bytes_per_edge_s: gossip.mean,
             gossip_bytes_max_edge_s: gossip.max,
             idle_gossip_bytes_per_edge_s: phases.get("idle").map(|it| it.gossip_bytes_per_s.mean),
+            roll_calls: watch.gossip.roll_calls(),
             ledger_bytes_per_phone,
             edits_accepted: totals.edits.waits.count(),
             edits_refused: totals.edits.refused,
@@ -361,7 +363,7 @@ impl CohortReport {
 }
 
 impl Report {
-    fn lines(&self) -> [(&'static str, String); 18] {
+    fn lines(&self) -> [(&'static str, String); 19] {
         let Self { edge_cpu_s, caps_reached, impressions_past_cap, wrong_answers, .. } = self;
         let Self { edits_accepted, edits_refused, edits_unanswered, backward_reads, .. } = self;
         let count = |count: Option<u64>| shown(count.map(|count| count as f64), 0);
@@ -395,6 +397,7 @@ impl Report {
             ),
             ("edge disk", format!("{:.0} MB at most, and {packs} of packs", self.edge_disk_max_mb)),
             ("gossip", format!("{gossip:.0} bytes/s to an edge, {most:.0} at most")),
+            ("roll calls", self.roll_calls.to_string()),
             ("ledger", format!("{} bytes a phone", shown(self.ledger_bytes_per_phone, 1))),
             (
                 "edits",
