@@ -25,7 +25,7 @@ A turn that an answer starts must not take the syncs that have come meanwhile, o
 | Damage or a torn end? | As for SQLite's own log: damage if a sound record follows, or if the witness has heard of the commit. A record has its name at both ends. If both are gone from the last record, the disk counts as an old one. |
 | Damage to the commit under the log? | An independent check found that, with the witness gone too, it passed for a torn end, and took the whole log with it. The log's base now counts as a witness of that commit. |
 | `O_DIRECT` | Not used. tmpfs refuses it, and the lab's power cuts follow `write` and `fdatasync`. |
-| When is it used? | From eight commits a second, until ten quiet seconds have passed. An edge at rest, or one that has stopped, has only its database, unless its disk is full. Devices never use it. |
+| When is it used? | From eight commits a second, or 24 at an edge with many links, until ten quiet seconds have passed. An edge at rest, or one that has stopped, has only its database, unless its disk is full. Devices never use it. |
 | With `--max-data-mb`? | Not used. The log would confirm writes that the database then has no room for. |
 | Backups | The edge first has the database take over the log. |
 

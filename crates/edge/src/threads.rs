@@ -4,7 +4,16 @@
 //! Each has a runtime of its own. One runtime with many threads wakes a second for nearly every
 //! event (`journal/network-threads.md`).
 
-use std::{io, num::NonZero, sync::Arc, thread};
+use std::{
+    io,
+    num::NonZero,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    thread,
+    time::Duration,
+};
 
 use tokio::{
     net::TcpStream,
@@ -19,22 +28,39 @@ const FULL_CONNECTIONS: usize = 64;
 /// Owns the threads. Drop it outside any runtime.
 pub(crate) struct NetworkThreads(Vec<Runtime>);
 
+/// How long a thread that has run out of work rests, before it looks for more. Packets gather
+/// meanwhile, and one waking does for all of them.
+#[derive(Clone, Default)]
+pub(crate) struct PacketGap(Arc<AtomicU64>);
+
 /// Shares out connections, and gives each a `T` that belongs to its thread.
 pub(crate) struct Dispatcher<T> {
     /// Each open connection holds a clone of its thread's `Arc`.
     threads: Vec<(Handle, Arc<T>)>,
 }
 
+impl PacketGap {
+    pub fn set_ms(&self, gap_ms: u64) {
+        self.0.store(gap_ms, Ordering::Relaxed);
+    }
+
+    fn rest(&self) {
+        thread::sleep(Duration::from_millis(self.0.load(Ordering::Relaxed)));
+    }
+}
+
 impl NetworkThreads {
     /// By default, one for each core that this process may use, but for the core's own.
-    pub fn start(count: Option<NonZero<usize>>) -> io::Result<Self> {
+    pub fn start(count: Option<NonZero<usize>>, gap: &PacketGap) -> io::Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let count = count.map_or((cores - 1).clamp(1, DEFAULT_THREADS_MAX), NonZero::get);
         let start = |_| {
+            let gap = gap.clone();
             runtime::Builder::new_multi_thread()
                 .worker_threads(1)
                 .max_blocking_threads(4)
                 .thread_name("network")
+                .on_thread_park(move || gap.rest())
                 .enable_all()
                 .build()
         };

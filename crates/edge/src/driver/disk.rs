@@ -15,6 +15,8 @@ const PROBE_KEY: &[u8] = b"\xffprobe";
 
 /// So many commits within a second make the store busy, so that it uses its redo log.
 const BUSY_COMMITS: u32 = 8;
+/// Among many links, a healing alone brings more than that. What it stores is kept, so the log would write it twice more.
+const BUSY_COMMITS_AMONG_MANY: u32 = 24;
 /// It then stays busy for this long. An edge at rest has everything in its database.
 const BUSY_FOR: Duration = Duration::from_secs(10);
 
@@ -50,8 +52,8 @@ impl Disk {
     }
 
     /// Chooses between the redo log and the database, for the next commit.
-    pub fn begin_turn(&mut self, now: Instant) {
-        if self.commits >= BUSY_COMMITS {
+    pub fn begin_turn(&mut self, has_many_links: bool, now: Instant) {
+        if self.commits >= if has_many_links { BUSY_COMMITS_AMONG_MANY } else { BUSY_COMMITS } {
             self.busy_until = now + BUSY_FOR;
         }
         if now - self.counted_from >= Duration::from_secs(1) {

@@ -51,6 +51,7 @@ use crate::{
     links::{Label, Letter, Outbox, RulesFetcher},
     metrics::Metrics,
     packs::Packs,
+    threads::PacketGap,
 };
 
 /// A group is cut off after this much work, so that its first request is not kept waiting.
@@ -89,6 +90,7 @@ struct Shell {
     heard_at: Millis,
     hurry: Hurry,
     outbox: Outbox,
+    packet_gap: PacketGap,
     packs: Arc<Packs>,
     repliers: BTreeMap<RequestId, Replier>,
     next_request: RequestId,
@@ -107,6 +109,7 @@ impl Driver {
         store: Store,
         events: Events,
         outbox: Outbox,
+        packet_gap: PacketGap,
         packs: Arc<Packs>,
         metrics: Arc<Metrics>,
     ) -> Result<Self, ServeError> {
@@ -129,6 +132,7 @@ impl Driver {
             heard_at: 0,
             hurry: Hurry::default(),
             outbox,
+            packet_gap,
             packs,
             repliers: BTreeMap::new(),
             next_request: RequestId(0),
@@ -195,6 +199,7 @@ impl Driver {
             }
             self.shell.metrics.group_seconds.observe(began.elapsed().as_secs_f64());
             self.shell.events.is_catching_up.store(self.edge.is_catching_up(), Ordering::Relaxed);
+            self.shell.packet_gap.set_ms(self.edge.packet_gap_ms());
             if !self.edge.awaits_rules(self.shell.now()) {
                 self.shell.identity.awaiting_rules = None;
             }
@@ -221,7 +226,7 @@ impl Driver {
         let rest = self.rest();
         let mut next = self.shell.events.queue.next(rest);
         let (began, mut count) = (Instant::now(), 0);
-        self.shell.disk.begin_turn(began);
+        self.shell.disk.begin_turn(self.edge.has_many_links(), began);
         while let Some((event, share)) = next {
             if self.handle(event, share).is_break() {
                 return (began, ControlFlow::Break(()));

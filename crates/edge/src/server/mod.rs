@@ -38,7 +38,7 @@ use crate::{
     packs::Packs,
     public_certificate::PublicCertificate,
     socket::LARGE_BURSTS_BYTES,
-    threads::NetworkThreads,
+    threads::{NetworkThreads, PacketGap},
     tokens::IssuerKeys,
     webhooks,
 };
@@ -76,7 +76,8 @@ impl Server {
         let public_files = options.tls_cert.clone().zip(options.tls_key.clone());
         let public_certificate =
             public_files.map(|(chain, key)| PublicCertificate::load(chain, key)).transpose()?;
-        let threads = NetworkThreads::start(options.network_threads)?;
+        let gap = PacketGap::default();
+        let threads = NetworkThreads::start(options.network_threads, &gap)?;
         let runtime = threads.first();
         let entered = runtime.enter();
         let Seat { folder, data, url, clients, peers } = Seat::take(options)?;
@@ -158,7 +159,8 @@ impl Server {
             awaiting_rules: Some(awaiting_rules),
         };
         let outbox = Outbox::new(links.clone(), runtime.handle().clone());
-        let driver = Driver::open(identity, store, events, outbox, packs, service.metrics.clone())?;
+        let driver =
+            Driver::open(identity, store, events, outbox, gap, packs, service.metrics.clone())?;
         // Only now, so that a folder which is refused is left as it was.
         if options.cluster.is_none() {
             folder.save_lone_address()?;

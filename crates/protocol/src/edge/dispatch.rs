@@ -191,7 +191,7 @@ impl Edge {
                 edits.unsettled.on_hello(from, hello.calm);
                 roll_call.on_stage(from, hello.roll_call, io.disk);
                 self.neighbours.on_hello(from, &hello.unreached);
-                self.reports.on_hello(from, &hello, tree, io);
+                self.reports.on_hello(from, &hello, &self.neighbours, tree, io);
                 // The first answer brings the totals too, and only after their batches.
                 if !self.identity.catching_up || self.catch_up.has_an_answer() {
                     self.reports.compare(from, &hello, &self.neighbours, tree, io);
@@ -199,7 +199,7 @@ impl Edge {
                 if let Some(sent_after) = io.links.sent_after(from) {
                     self.clocks.on_hello(&hello.date_votes, &amendments.charter.layout, sent_after);
                 }
-                self.silences.on_hello(from, &hello);
+                self.silences.on_hello(from, &hello, now);
                 // Such an edge may count this edge's copies as safe.
                 let is_needed = hello.counts_on_you && hello.hears_you && !is_retired;
                 if is_needed && hello.is_caught_up && !quorum.vouches_for(from) {

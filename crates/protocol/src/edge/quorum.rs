@@ -286,9 +286,12 @@ impl Quorum {
         left_out.extend(away.into_iter().flat_map(|mate| self.told_to(mate)));
         // In a large split, word of outsiders changes in every round for a while, and each change costs
         // three edges a commit. A slow edge lets it settle.
+        // So it does while its members come back one by one. Only its mates cannot wait.
         let mut changed = left_out.symmetric_difference(&own.left_out);
+        let may_wait =
+            |edge| neighbours.are_many() && !self.mates.contains(edge) && !left_out.contains(edge);
         let is_settling = io.links.slowness_ms() > 0
-            && !changed.any(|it| self.members.contains(it))
+            && !changed.any(|it| self.members.contains(it) && !may_wait(it))
             && std::mem::replace(&mut self.proposed, left_out.clone()) != left_out;
         if left_out != own.left_out && !is_settling {
             self.announce(Absences { version: own.version.saturating_add(1), left_out }, io);

@@ -73,3 +73,5 @@ pub(super) const LATE_POLL_MS: u64 = 100;
 /// How long an edge with many links leaves hellos, reports and deadlines unread, if no client waits.
 /// Each turn begins with cold caches, and most of those messages matter only to the next round.
 pub(super) const DOZE_MS: u64 = 200;
+/// The longest that such an edge lets packets gather while it is slow. Waking for each is a third of its work.
+pub(super) const PACKET_GAP_MAX_MS: u64 = 60;

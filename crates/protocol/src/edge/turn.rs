@@ -5,7 +5,7 @@ use super::{
     clients::{Freshness, Unjudged},
     ledger::Standpoint,
     tree::Step,
-    tuning::{DOZE_MS, SILENCE_MS},
+    tuning::{DOZE_MS, PACKET_GAP_MAX_MS, SILENCE_MS},
 };
 use crate::Storage;
 
@@ -67,6 +67,21 @@ impl Edge {
             || self.reports.next_timer().is_some()
             || now < self.opened_at + SILENCE_MS;
         if self.neighbours.are_many() && !is_in_a_hurry { DOZE_MS } else { 0 }
+    }
+
+    /// Whether it has more links than in any small cluster.
+    pub fn has_many_links(&self) -> bool {
+        self.neighbours.are_many()
+    }
+
+    /// How long the shell's network should rest whenever it has done all that there was to do.
+    /// It is under half of the delays that the edge has anyway.
+    pub fn packet_gap_ms(&self) -> Millis {
+        if self.has_many_links() && self.links.slowness_ms() > 0 {
+            PACKET_GAP_MAX_MS.min(self.links.detour_ms() / 15)
+        } else {
+            0
+        }
     }
 
     /// Whether it has for seconds lacked writes that a peer is still sending it. Either may be the slow one.

@@ -16,6 +16,7 @@ mod export;
 mod gaps;
 mod healing;
 mod judges;
+mod large_healings;
 mod losses;
 mod lost_totals;
 mod once_failed;

@@ -42,6 +42,8 @@ const PATIENCE_DOWN_MS: Millis = 400;
 const PATIENCE_MAX_MS: Millis = 16_000;
 /// A question and its answer wait for a processor about so often: in each edge's network and core, both ways.
 const DELAYS_PER_ROUND_TRIP: Millis = 6;
+/// After a healing, links come back within three rounds, and hearsay of the split dies out in five more.
+const HEALING_MS: Millis = 8 * ROUND_MS;
 
 /// Names the time during which one run of this edge has known one run of a peer.
 ///
@@ -85,6 +87,8 @@ struct Peer {
     is_caught_up: bool,
     /// Until when it is known to hear us too.
     alive_until: Millis,
+    /// What is left of [`HEALING_MS`] since the link came alive. It passes half as fast at a slow edge.
+    healing_ms: Millis,
     fresh_until: Millis,
     needs_us_until: Millis,
     suspect_until: Millis,
@@ -202,6 +206,11 @@ impl Links {
         self.detour_ms - DETOUR_MS
     }
 
+    /// Whether this edge has lately been slow or late.
+    pub fn is_slow(&self) -> bool {
+        self.slowness_ms() > 0 || self.patience_ms > 0
+    }
+
     /// How long to wait between looks at deadlines. Those of a late edge are further off, too.
     pub fn poll_ms(&self) -> Millis {
         LATE_POLL_MS.min(POLL_MS * self.detour_ms / DETOUR_MS)
@@ -279,6 +288,7 @@ impl Links {
             peer.needs_us_until = now + SILENCE_MS + self.patience_ms;
         }
         if hello.hears_you {
+            peer.healing_ms = if was_alive { peer.healing_ms } else { HEALING_MS };
             peer.alive_until = now + SILENCE_MS + self.patience_ms;
             peer.fresh_until = now + 2 * ROUND_MS;
         }
@@ -300,6 +310,11 @@ impl Links {
     /// Whether messages have lately passed both ways. Only links with hellos on them can tell.
     pub fn is_alive(&self, edge: EdgeId, now: Millis) -> bool {
         self.peers.get(&edge).is_some_and(|peer| now < peer.alive_until)
+    }
+
+    /// Whether the link has come alive so lately that `edge` may still tell of a split which is over.
+    pub fn is_healing(&self, edge: EdgeId, now: Millis) -> bool {
+        self.is_alive(edge, now) && self.peers[&edge].healing_ms > 0
     }
 
     /// Whether the link is alive, and `edge` is neither catching up nor far behind.
@@ -518,6 +533,10 @@ impl Links {
         if !std::mem::take(&mut self.is_late_round) {
             self.patience_ms = self.patience_ms.saturating_sub(PATIENCE_DOWN_MS);
         }
+        let healed_ms = if self.is_slow() { ROUND_MS / 2 } else { ROUND_MS };
+        self.peers
+            .values_mut()
+            .for_each(|it| it.healing_ms = it.healing_ms.saturating_sub(healed_ms));
         for (to, question) in self.parcels.on_round() {
             self.send(to, question, now);
         }

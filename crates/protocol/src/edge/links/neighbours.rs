@@ -60,16 +60,40 @@ pub(in crate::edge) struct Sibling {
     pub contact: Option<EdgeId>,
     /// A live one that the contact does not hear, and whose counts it may therefore lack.
     pub second_contact: Option<EdgeId>,
+    /// A slow edge does not watch that one [in a healing](Neighbours::is_healing), and is not current meanwhile.
+    is_second_spared: bool,
+    /// The best second contact, if one is needed: its reports go on from where they are.
+    last_replaced: Option<EdgeId>,
     /// The edges that keep a ledger with the preferred one, and for how many rounds that has heard none of them.
     mates_of_preferred: Vec<EdgeId>,
     alone_rounds: usize,
     /// Those of them to which this edge therefore links.
     detours: Vec<EdgeId>,
+    /// In a healing it tries none of them. They may be within reach, so the contact vouches for nothing meanwhile.
+    pub are_detours_put_off: bool,
     /// This edge's mates that have no contact there.
     unreached_by: BTreeSet<EdgeId>,
     probed: usize,
     /// Rounds in a row in which it has had no contact.
     silent_rounds: usize,
+}
+
+impl Sibling {
+    /// Which of the `mates` reports it while it is silent: at best one that reaches it.
+    fn stand_in(
+        &self,
+        mates: impl Iterator<Item = EdgeId>,
+        shape: &Shape,
+        links: &Links,
+        now: Millis,
+    ) -> Option<EdgeId> {
+        let can_report = |&mate: &EdgeId| links.is_alive(mate, now) && shape.holds(mate, self.node);
+        mates.filter(can_report).min_by_key(|it| self.unreached_by.contains(it))
+    }
+
+    fn watched_second(&self) -> Option<EdgeId> {
+        self.second_contact.filter(|_| !self.is_second_spared)
+    }
 }
 
 impl Neighbours {
@@ -97,9 +121,12 @@ impl Neighbours {
                 edges,
                 contact: None,
                 second_contact: None,
+                is_second_spared: false,
+                last_replaced: None,
                 mates_of_preferred,
                 alone_rounds: 0,
                 detours: Vec::new(),
+                are_detours_put_off: false,
                 unreached_by: BTreeSet::new(),
                 probed: 0,
                 silent_rounds: 0,
@@ -156,27 +183,45 @@ impl Neighbours {
             let mut choices =
                 sibling.edges[..1].iter().chain(&sibling.contact).chain(&sibling.edges);
             let serving = choices.clone().find(|&&edge| links.is_serving(edge, now));
-            sibling.contact =
+            let contact =
                 serving.or_else(|| choices.find(|&&edge| links.is_alive(edge, now))).copied();
+            if contact != sibling.contact {
+                sibling.last_replaced = std::mem::replace(&mut sibling.contact, contact);
+            }
         }
     }
 
     /// Once a round: finds a way around each contact that is cut off from a part of its subtree.
     pub fn choose_second_contacts(&mut self, silences: &Silences, links: &Links, now: Millis) {
-        for sibling in &mut self.siblings {
+        for place in 0..self.siblings.len() {
+            let is_healing = self.is_healing(self.siblings[place].edges[0], links, now);
+            let sibling = &mut self.siblings[place];
             let (contact, preferred) = (sibling.contact, sibling.edges[0]);
+            sibling.is_second_spared = is_healing && links.is_slow();
             let is_missed =
                 |&edge: &EdgeId| contact.is_some_and(|it| silences.is_missed_by(it, edge));
+            let known = sibling.second_contact.into_iter().chain(sibling.last_replaced);
+            let choices = known.filter(|&edge| links.is_alive(edge, now)).chain(links.alive(now));
             sibling.second_contact =
-                links.alive(now).filter(is_missed).find(|edge| sibling.edges.contains(edge));
+                choices.filter(is_missed).find(|edge| sibling.edges.contains(edge));
             let mates = sibling.mates_of_preferred.iter();
             let is_alone = contact == Some(preferred) && mates.clone().all(is_missed);
+            sibling.are_detours_put_off = is_alone && is_healing;
+            let is_alone = is_alone && !is_healing;
             let is_due = !silences.is_split_at(preferred)
                 || sibling.alone_rounds.is_multiple_of(ROUNDS_PER_DETOUR);
             let detours = mates.filter(|&&mate| is_alone && (is_due || links.is_alive(mate, now)));
             sibling.detours = detours.copied().collect();
             sibling.alone_rounds = if is_alone { sibling.alone_rounds + 1 } else { 0 };
         }
+    }
+
+    /// Whether to seek no way around `edge`, or through it, for now.
+    ///
+    /// As a split heals, every contact still misses most edges, and a mate is often back a moment before a
+    /// contact. Each way around would cost handshakes and a whole vector of totals, and serve for seconds.
+    pub fn is_healing(&self, edge: EdgeId, links: &Links, now: Millis) -> bool {
+        self.are_many() && links.is_healing(edge, now)
     }
 
     /// Notes in which subtrees the sender of a hello has no contact.
@@ -192,26 +237,10 @@ impl Neighbours {
     /// Whether neither this edge nor a live mate has a contact under `node`, so that no report brings news of it.
     pub fn is_out_of_reach(&self, node: Node, shape: &Shape, links: &Links, now: Millis) -> bool {
         self.siblings.iter().filter(|it| it.node == node && it.contact.is_none()).any(|sibling| {
-            self.stand_in(sibling, shape, links, now)
+            sibling
+                .stand_in(self.mates.iter().copied(), shape, links, now)
                 .is_none_or(|it| sibling.unreached_by.contains(&it))
         })
-    }
-
-    /// The mate that reports a silent subtree: at best one that reaches it.
-    fn stand_in(
-        &self,
-        sibling: &Sibling,
-        shape: &Shape,
-        links: &Links,
-        now: Millis,
-    ) -> Option<EdgeId> {
-        let can_report =
-            |&mate: &EdgeId| links.is_alive(mate, now) && shape.holds(mate, sibling.node);
-        self.mates
-            .iter()
-            .copied()
-            .filter(can_report)
-            .min_by_key(|it| sibling.unreached_by.contains(it))
     }
 
     /// Whether a subtree has no contact, and the burst of probes for another is over. Members need none.
@@ -230,8 +259,9 @@ impl Neighbours {
         now: Millis,
     ) -> impl Iterator<Item = (Node, EdgeId)> {
         self.siblings.iter().flat_map(move |sibling| {
-            let first = sibling.contact.or_else(|| self.stand_in(sibling, shape, links, now));
-            let second = sibling.second_contact.filter(|&it| Some(it) != first);
+            let mates = self.mates.iter().copied().filter(|&it| !self.is_healing(it, links, now));
+            let first = sibling.contact.or_else(|| sibling.stand_in(mates, shape, links, now));
+            let second = sibling.watched_second().filter(|&it| Some(it) != first);
             first.into_iter().chain(second).map(|edge| (sibling.node, edge))
         })
     }
@@ -251,7 +281,9 @@ impl Neighbours {
     pub fn needed(&self) -> BTreeSet<EdgeId> {
         let contacts = self.siblings.iter().filter_map(|sibling| sibling.contact);
         let detours = self.siblings.iter().flat_map(|sibling| &sibling.detours);
-        self.members.iter().chain(detours).copied().chain(contacts).collect()
+        // A watch goes in a hello. Without one, a second contact would report nothing, and seem ever older.
+        let seconds = self.siblings.iter().filter_map(Sibling::watched_second);
+        self.members.iter().chain(detours).copied().chain(contacts).chain(seconds).collect()
     }
 
     /// Allows as many probes as at the start of a silence.

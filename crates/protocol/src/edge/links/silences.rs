@@ -12,7 +12,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::{Links, Neighbours};
-use crate::{EdgeId, Millis, edge::message::Hello};
+use crate::{
+    EdgeId, Millis,
+    edge::{message::Hello, tuning::SILENCE_MS},
+};
 
 /// More silent edges than this are a split.
 const LISTED_MAX: usize = 16;
@@ -22,19 +25,25 @@ pub(in crate::edge) type Silent = BTreeMap<EdgeId, u8>;
 
 #[derive(Default)]
 pub(in crate::edge) struct Silences {
-    /// From each peer's last hello.
-    reports: BTreeMap<EdgeId, Silent>,
+    reports: BTreeMap<EdgeId, Report>,
     known: Silent,
-    /// The silences that each peer's last hello does not list, as hops by seat.
-    unlisted_reports: BTreeMap<EdgeId, Bytes>,
-    unlisted: Silent,
+    /// For each seat, 0 unless it is silent, and else one more than the hops. It has the known ones too.
+    by_seat: Vec<u8>,
     unlisted_report: Bytes,
 }
 
+/// What a peer's last hello has said.
+struct Report {
+    heard_at: Millis,
+    listed: Silent,
+    /// The other silences, as hops by seat.
+    unlisted: Bytes,
+}
+
 impl Silences {
-    pub fn on_hello(&mut self, from: EdgeId, hello: &Hello) {
-        self.reports.insert(from, hello.silent.clone());
-        self.unlisted_reports.insert(from, Bytes::copy_from_slice(&hello.more_silent));
+    pub fn on_hello(&mut self, from: EdgeId, hello: &Hello, now: Millis) {
+        let (listed, unlisted) = (hello.silent.clone(), Bytes::copy_from_slice(&hello.more_silent));
+        self.reports.insert(from, Report { heard_at: now, listed, unlisted });
     }
 
     /// An edge that `has_just_started` has had no time to hear anyone, and misses nobody yet.
@@ -45,21 +54,29 @@ impl Silences {
         links: &Links,
         now: Millis,
     ) {
-        self.reports.retain(|&peer, _| links.is_heard(peer, now));
+        // A link that has been given up still counts as heard for as long as a slow edge is patient.
+        // Its last word must not keep a split alive for all that time.
+        let needed = neighbours.needed();
+        self.reports.retain(|peer, report| {
+            let is_kept_up = needed.contains(peer) || neighbours.guests.contains(peer);
+            links.is_heard(*peer, now) && (is_kept_up || now < report.heard_at + SILENCE_MS)
+        });
         let linked = neighbours.members.iter().chain(&neighbours.guests);
         let missed = linked.filter(|_| !has_just_started).map(|&edge| (edge, neighbours.hops));
-        let reported = self.reports.values().flatten();
+        let reported = self.reports.values().flat_map(|report| &report.listed);
         let reported = reported.map(|(&edge, hops)| (edge, hops.saturating_sub(1)));
-        self.known = merge(missed.chain(reported), links, now);
+        self.known.clear();
+        for (edge, hops) in missed.chain(reported).filter(|it| !links.is_alive(it.0, now)) {
+            self.known.entry(edge).and_modify(|most| *most = hops.max(*most)).or_insert(hops);
+        }
         self.review_unlisted(neighbours, links, now);
     }
 
     fn review_unlisted(&mut self, neighbours: &Neighbours, links: &Links, now: Millis) {
-        self.unlisted_reports.retain(|&peer, _| links.is_heard(peer, now));
         let mut most = Vec::<u8>::new();
-        for report in self.unlisted_reports.values() {
-            most.resize(most.len().max(report.len()), 0);
-            most.iter_mut().zip(report.iter()).for_each(|(most, &hops)| *most = hops.max(*most));
+        for Report { unlisted, .. } in self.reports.values() {
+            most.resize(most.len().max(unlisted.len()), 0);
+            most.iter_mut().zip(unlisted.iter()).for_each(|(most, &hops)| *most = hops.max(*most));
         }
         let others = neighbours.members.iter().chain(&neighbours.outsiders);
         let reported =
@@ -68,39 +85,49 @@ impl Silences {
         let unreached = neighbours.siblings.iter().filter(|it| neighbours.has_given_up(it));
         let unreached = unreached.flat_map(|it| &it.edges).map(|&edge| (edge, neighbours.hops));
         let known = self.known.iter().map(|(&edge, &hops)| (edge, hops));
-        self.unlisted = merge(known.chain(reported).chain(unreached), links, now);
-        let listed = self.report();
-        self.unlisted.retain(|edge, hops| listed.get(edge) != Some(hops));
-        let mut by_seat = Vec::new();
-        for (edge, &hops) in self.unlisted.iter().filter(|&(_, &hops)| hops > 0) {
-            by_seat.resize(edge.0.into(), 0);
-            by_seat.push(hops);
+        self.by_seat.clear();
+        for (edge, hops) in known.chain(reported).chain(unreached) {
+            let seat = usize::from(edge.0);
+            self.by_seat.resize(self.by_seat.len().max(seat + 1), 0);
+            self.by_seat[seat] = self.by_seat[seat].max(hops.saturating_add(1));
         }
-        self.unlisted_report = by_seat.into();
+        for edge in links.alive(now) {
+            self.by_seat.get_mut(usize::from(edge.0)).into_iter().for_each(|it| *it = 0);
+        }
+        let mut unlisted = Vec::from_iter(self.by_seat.iter().map(|it| it.saturating_sub(1)));
+        for (edge, hops) in self.report() {
+            unlisted
+                .get_mut(usize::from(edge.0))
+                .into_iter()
+                .filter(|it| **it == hops)
+                .for_each(|it| *it = 0);
+        }
+        while unlisted.pop_if(|hops| *hops == 0).is_some() {}
+        self.unlisted_report = unlisted.into();
     }
 
     pub fn has(&self, edge: EdgeId) -> bool {
-        self.known.contains_key(&edge) || self.unlisted.contains_key(&edge)
+        self.by_seat.get(usize::from(edge.0)).is_some_and(|&it| it > 0)
     }
 
     /// Whether every edge answers, as far as this one can tell.
     pub fn misses_none(&self, neighbours: &Neighbours) -> bool {
-        self.known.is_empty()
-            && self.unlisted.is_empty()
+        self.by_seat.iter().all(|&it| it == 0)
             && neighbours.away.is_empty()
             && neighbours.handing_over.is_empty()
             && neighbours.siblings.iter().all(|it| it.contact.is_some())
     }
 
     pub fn is_missed_by(&self, peer: EdgeId, edge: EdgeId) -> bool {
-        let unlisted = self.unlisted_reports.get(&peer).and_then(|it| it.get(usize::from(edge.0)));
-        unlisted.is_some_and(|&hops| hops > 0)
-            || self.reports.get(&peer).is_some_and(|silent| silent.contains_key(&edge))
+        self.reports.get(&peer).is_some_and(|Report { listed, unlisted, .. }| {
+            unlisted.get(usize::from(edge.0)).is_some_and(|&hops| hops > 0)
+                || listed.contains_key(&edge)
+        })
     }
 
     /// Whether `peer` misses more edges than it can list.
     pub fn is_split_at(&self, peer: EdgeId) -> bool {
-        self.reports.get(&peer).is_some_and(|silent| silent.len() >= LISTED_MAX)
+        self.reports.get(&peer).is_some_and(|report| report.listed.len() >= LISTED_MAX)
     }
 
     /// What to put in a hello.
@@ -113,13 +140,4 @@ impl Silences {
     pub fn report_more(&self) -> Bytes {
         self.unlisted_report.clone()
     }
-}
-
-/// Keeps the report with the most hops, for each edge to which this one has no live link.
-fn merge(reports: impl Iterator<Item = (EdgeId, u8)>, links: &Links, now: Millis) -> Silent {
-    let mut silent = Silent::new();
-    for (edge, hops) in reports.filter(|it| !links.is_alive(it.0, now)) {
-        silent.entry(edge).and_modify(|most| *most = hops.max(*most)).or_insert(hops);
-    }
-    silent
 }

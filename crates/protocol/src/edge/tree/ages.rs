@@ -66,6 +66,7 @@ impl Ages {
             subtree.is_given_up = neighbours.has_given_up(sibling);
             subtree.as_of = match subtree.second {
                 _ if subtree.is_given_up => Some(now),
+                _ if sibling.are_detours_put_off => subtree.as_of,
                 Some((_, second)) => second.min(subtree.reported),
                 None => subtree.reported,
             };

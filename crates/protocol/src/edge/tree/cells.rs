@@ -372,6 +372,29 @@ impl Cells {
         entries
     }
 
+    /// As [`Self::entries`], for the numbers at `slots` alone. Small keys cost only their own lookups.
+    pub fn entries_at(&mut self, slots: &[Slot], value: impl Fn(Slot) -> u64) -> Entries {
+        let mut marks = ByRelation::<Vec<u8>>::default();
+        for &slot in slots {
+            let name @ ShortName { tally, key } = self.short_names[slot as usize];
+            if !name.is_short() {
+                let mut chosen = Counts::zeros(self.len());
+                slots.iter().for_each(|&slot| chosen.set(slot, value(slot)));
+                return self.entries(|slot| chosen.get(slot));
+            }
+            let unmarked = || vec![0; self.small(tally, Lane::Up).len().div_ceil(8)];
+            marks.get_or_insert_with(tally, unmarked)[key as usize / 8] |=
+                u8::from(value(slot) > 0) << (key % 8);
+        }
+        let mut entries = Entries::default();
+        for (tally, small_slots) in self.lanes_up() {
+            let (bits, mut values) = (marks.get(tally).cloned().unwrap_or_default(), Vec::new());
+            each_marked(&bits, |key| values.push(value(small_slots[key as usize] - 1)));
+            entries.push_marked(tally, Lane::Up, bits, &values);
+        }
+        entries
+    }
+
     /// As [`Self::entries`], for numbers that are listed. A few of them cost only their own sorting.
     pub fn entries_of(&mut self, mut numbers: Vec<(Slot, u64)>) -> Entries {
         if numbers.len() > self.len() / 64 {
@@ -500,6 +523,25 @@ mod tests {
                 let level = replica.level(cells.cell(slot).tally, &cells.cell(slot).key);
                 assert_eq!(level.up, u64::from(slot % every == 0) * total(slot));
             }
+        }
+    }
+
+    #[test]
+    fn the_entries_at_some_slots_are_those_of_a_vector_without_the_others() {
+        let sql = "CREATE TABLE a (k BIGINT PRIMARY KEY, n COUNTER);
+                   CREATE TABLE b (k BIGINT PRIMARY KEY, n COUNTER);";
+        let app = Arc::new(App::from_sql(sql).unwrap());
+        let mut cells = Cells::new(app.clone(), 0);
+        for key in (-1..700).rev() {
+            let tally = app.find(if key % 5 == 0 { "a" } else { "b" }).unwrap();
+            cells.slot(Cell { tally, lane: Lane::Up, key: key.into() }, Combine::Sum);
+        }
+        // The last slot has the one key that is not small.
+        for every in [1, 2, 3, 5, 99, 1000] {
+            let (slots, value) = ((0..701).step_by(every as usize), |slot| u64::from(slot % 7));
+            let some = cells.entries_at(&Vec::from_iter(slots), value);
+            let all = cells.entries(|slot| u64::from(slot.is_multiple_of(every)) * value(slot));
+            assert_eq!(crate::stored::encode(&some), crate::stored::encode(&all), "every {every}");
         }
     }
 

@@ -66,7 +66,7 @@ pub(super) struct Tree {
     closed_sum: u128,
     /// What has been reported and not yet merged, by place.
     waiting: Vec<(usize, Entries)>,
-    /// The slots at which merging has raised a node, and not yet those above it.
+    /// The slots at which merging has raised a node, since the floor was last met.
     touched: SlotSet,
     /// The slots at which the root or the overlay has risen since the views last emptied this.
     pub risen: SlotSet,
@@ -101,7 +101,7 @@ impl Tree {
             waiting: Vec::new(),
             touched: SlotSet::default(),
             risen: SlotSet::default(),
-            saving: Saving::new(tuning),
+            saving: Saving::new(me, tuning),
         };
         tree.lay_out(me);
         tree.overlay.slots().for_each(|slot| tree.risen.insert(slot));
@@ -138,7 +138,7 @@ impl Tree {
         for (node, totals) in old {
             self.raise(self.places[&self.shape.nearest(me, node)], totals.values.iter(), |_| {});
         }
-        self.climb(&Vec::from_iter(0..self.cells.len() as Slot));
+        self.climb();
         // The floor may count a ledger that is now this edge's own.
         (self.floor, self.saving.is_floor_ahead) = Default::default();
         Self::erase(disk);
@@ -155,7 +155,7 @@ impl Tree {
     pub fn count(&mut self, leaf: Node, totals: impl Iterator<Item = (Slot, u64)>) {
         let mut slots = Vec::with_capacity(totals.size_hint().0);
         self.raise(self.places[&leaf], totals, |slot| slots.push(slot));
-        self.climb(&slots);
+        self.climb();
         self.meet_floor(&slots);
     }
 
@@ -196,7 +196,7 @@ impl Tree {
         }
         let slots = self.touched.take();
         if !slots.is_empty() {
-            self.climb(&slots);
+            self.climb();
             self.meet_floor(&slots);
             self.log(&news, disk);
         }
@@ -216,9 +216,10 @@ impl Tree {
     }
 
     /// Raises each parent to its children's sum. A level at a time, so that cache misses overlap.
-    fn climb(&mut self, slots: &[Slot]) {
+    fn climb(&mut self) {
         for step in 0..self.path.len() {
             let place = self.path[step];
+            let slots = self.nodes[place].unclimbed.take();
             let sums = std::mem::take(&mut self.nodes[place].sums);
             self.raise(place, slots.iter().map(|&slot| (slot, sums.get(slot))), |_| {});
             self.nodes[place].sums = sums;
@@ -235,11 +236,12 @@ impl Tree {
     ) -> bool {
         let (below, above) = self.nodes.split_at_mut(place + 1);
         let node = &mut below[place];
-        let has_risen = match node.parent.map(|parent| &mut above[parent - place - 1].sums) {
-            Some(sums) => {
+        let has_risen = match node.parent.map(|parent| &mut above[parent - place - 1]) {
+            Some(Totals { sums, unclimbed, .. }) => {
                 sums.warm(totals.size_hint().0);
                 node.raise(totals, self.tick, |slot, before, after| {
                     pass_up(sums, self.cells.combine(slot), slot, before, after);
+                    unclimbed.insert(slot);
                     note(slot);
                 })
             }
@@ -288,11 +290,6 @@ impl Tree {
     /// Whether it holds `node` as the root, or as one under which it keeps a ledger.
     pub fn is_own(&self, node: Node) -> bool {
         self.places.get(&node).is_some_and(|&place| self.nodes[place].is_own)
-    }
-
-    /// All the totals at a node that this edge holds.
-    pub fn totals_at(&self, node: Node) -> impl Iterator<Item = (Slot, u64)> {
-        self.nodes[self.places[&node]].values.iter()
     }
 
     /// The total at a node that this edge holds.

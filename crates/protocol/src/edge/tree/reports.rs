@@ -149,10 +149,39 @@ impl Reports {
         is_quiet.then(|| tree.shared_digest(peer))
     }
 
-    pub fn on_hello(&mut self, from: EdgeId, hello: &Hello, tree: &mut Tree, io: &mut Io) {
+    pub fn on_hello(
+        &mut self,
+        from: EdgeId,
+        hello: &Hello,
+        neighbours: &Neighbours,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
         let is_watched = |node| hello.watches.iter().any(|watch| watch.node == node);
         self.watchers.retain(|&(edge, node), _| edge != from || is_watched(node));
-        hello.watches.iter().for_each(|watch| self.on_watch(from, watch, tree, io));
+        // In a healing a node's totals all change again as each level below it comes in. So a slow edge
+        // begins to report one only once it has heard those levels. The watcher asks in every hello.
+        let is_sparing = hello.counts_on_you
+            && io.links.is_slow()
+            && neighbours.is_healing(from, io.links, io.now);
+        let unheard = is_sparing.then(|| self.lowest_unheard_level(neighbours, io)).flatten();
+        for watch in &hello.watches {
+            let is_new = matches!(watch.has, Has::Totals(_))
+                && !self.watchers.contains_key(&(from, watch.node));
+            if !(is_new && unheard.is_some_and(|level| level < watch.node.level())) {
+                self.on_watch(from, watch, tree, io);
+            }
+        }
+    }
+
+    /// Among the siblings whose preferred edge is not back, or whose contact has yet to report.
+    fn lowest_unheard_level(&self, neighbours: &Neighbours, io: &Io) -> Option<u8> {
+        let unheard = neighbours.siblings.iter().filter(|sibling| {
+            let watching = sibling.contact.and_then(|it| self.watching.get(&(sibling.node, it)));
+            !io.links.is_alive(sibling.edges[0], io.now)
+                || watching.is_none_or(|&(_, up_to)| up_to == 0)
+        });
+        unheard.map(|sibling| sibling.node.level()).min()
     }
 
     /// Asks for the totals of a hello's sender, where both edges are at rest and their digests differ.
@@ -241,13 +270,17 @@ impl Reports {
         {
             questions = Some(0);
         }
+        let is_sending = || io.links.is_sending(from, Topic::Report(node));
         let (sent, awaited) = match (has, known) {
-            (Has::Totals(_), _) if io.links.is_sending(from, Topic::Report(node)) => return,
             // The whole answer is probably on its way still.
-            (Has::Totals(_), Some(Watcher { sent, awaited, .. })) if io.now < awaited.1 => {
+            (Has::Totals(_), Some(Watcher { sent, awaited, .. }))
+                if io.now < awaited.1 || is_sending() =>
+            {
                 (sent, Some(awaited))
             }
+            (Has::Totals(_), None) if is_sending() => return,
             (Has::Totals(theirs), _) => {
+                io.note("totals_sent_whole");
                 let (up_to, entries) =
                     (tree.tick, tree.nodes[place].unlike(theirs, &mut tree.cells));
                 tree.nodes[place].follow(up_to);
@@ -274,7 +307,8 @@ impl Reports {
             },
             (&Has::UpTo(tick), None) => (Position::plain(tick), None),
         };
-        let awaited = awaited.unwrap_or((sent.tick, io.now + OVERDUE_MS + io.links.patience_ms()));
+        let overdue_ms = OVERDUE_MS + io.links.patience_ms().max(io.links.slowness_ms());
+        let awaited = awaited.unwrap_or((sent.tick, io.now + overdue_ms));
         let heard_at = io.now;
         let watcher = Watcher {
             session,

@@ -7,15 +7,16 @@
 //!
 //! Cost: each report that has news is written as it came, in a commit that reads need anyway.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use driftwood_flow::Combine;
 
 use super::{Entries, Node, Slot, Tree};
-use crate::{LedgerId, OpenError, Storage, Tuning, storage::Space, stored};
+use crate::{EdgeId, LedgerId, OpenError, Storage, Tuning, storage::Space, stored};
 
-/// The log is emptied when it is this many times as long as the records that replaced it last.
-const GROWTH: usize = 4;
+/// The log is emptied when it is so many hundredths as long as the records that replaced it last. All
+/// edges' logs fill alike, so the seat chooses. Otherwise all would be slow at the same moment.
+const GROWTH: Range<usize> = 400..600;
 
 /// A record of the log is a list of these.
 type Heard = (Node, Entries);
@@ -25,6 +26,7 @@ pub(super) struct Saving {
     records: u64,
     log_bytes: usize,
     least_bytes: usize,
+    growth: usize,
     /// What it took to empty the log last time.
     checkpoint_bytes: usize,
     /// The [floor](super::floor) was above the siblings at the start.
@@ -32,8 +34,9 @@ pub(super) struct Saving {
 }
 
 impl Saving {
-    pub fn new(tuning: Tuning) -> Self {
-        Self { least_bytes: tuning.log_bytes / 8, ..Self::default() }
+    pub fn new(me: EdgeId, tuning: Tuning) -> Self {
+        let growth = GROWTH.start + usize::from(me.0) % GROWTH.len();
+        Self { least_bytes: tuning.log_bytes / 8, growth, ..Self::default() }
     }
 }
 
@@ -61,7 +64,7 @@ impl Tree {
         })?;
         self.touched.take();
         let slots = Vec::from_iter(0..self.cells.len() as Slot);
-        self.climb(&slots);
+        self.climb();
         self.saving.is_floor_ahead = slots.iter().any(|&it| self.floor.get(it) > self.others(it));
         self.meet_floor(&slots);
         Ok(())
@@ -69,8 +72,8 @@ impl Tree {
 
     /// Stores what has just raised some siblings.
     pub(super) fn log(&mut self, heard: &[Heard], disk: &mut dyn Storage) {
-        let Saving { log_bytes, least_bytes, checkpoint_bytes, .. } = self.saving;
-        if log_bytes <= least_bytes.max(GROWTH * checkpoint_bytes) {
+        let Saving { log_bytes, least_bytes, checkpoint_bytes, growth, .. } = self.saving;
+        if log_bytes <= least_bytes.max(growth * checkpoint_bytes / 100) {
             return self.append(heard, disk);
         }
         self.empty_log(disk);
@@ -115,6 +118,12 @@ impl Tree {
     fn on_floor(&self, slot: Slot) -> u64 {
         let own = self.leaves.iter().map(|&leaf| self.nodes[leaf].values.get(slot));
         own.fold(self.floor.get(slot), |sum, own| self.cells.combine(slot).apply(sum, own))
+    }
+
+    /// The totals of a node that stand above what its children come to. A leaf has no children.
+    pub fn totals_above_sums(&self, node: Node) -> impl Iterator<Item = (Slot, u64)> {
+        let totals = &self.nodes[self.places[&node]];
+        totals.values.iter().filter(|&(slot, total)| total > totals.sums.get(slot))
     }
 
     /// What the children of one of this edge's own nodes come to, for a sum. The node may be above that.

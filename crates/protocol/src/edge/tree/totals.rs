@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Cells, ClosedSlots, Entries, Slot, Vector, vector::Counts};
+use super::{Cells, ClosedSlots, Entries, Slot, SlotSet, Vector, vector::Counts};
 use crate::cell::mix;
 
 #[derive(Default)]
@@ -14,6 +14,8 @@ pub(super) struct Totals {
     pub values: Counts,
     /// What its children come to.
     pub sums: Counts,
+    /// The slots at which `sums` has risen since `values` last followed it.
+    pub unclimbed: SlotSet,
     pub is_unsaved: bool,
     changed_at: Vector<u32>,
     /// The first tick of which `changed_at` knows. Most nodes are never reported, and have none.
@@ -134,12 +136,13 @@ impl Totals {
     /// At least the totals that have changed after `tick`, if any have.
     pub fn changed_since(&mut self, tick: u32, now: u32, cells: &mut Cells) -> Option<Entries> {
         let is_unknown = self.follow(now) - 1 > tick;
-        let has_changed = |slot| is_unknown | (self.changed_at.get(slot) > tick);
         (self.last_changed_at > tick).then(|| {
-            // In the order of the slots, which is that of the memory.
-            let changed = self.values.iter().map(|(slot, n)| u64::from(has_changed(slot)) * n);
-            let changed = Vec::from_iter(changed);
-            cells.entries(|slot| changed.get(slot as usize).copied().unwrap_or(0))
+            if is_unknown {
+                return cells.entries(|slot| self.values.get(slot));
+            }
+            let slots = self.changed_at.slots_where(|at| at > tick);
+            self.values.warm(slots.len());
+            cells.entries_at(&slots, |slot| self.values.get(slot))
         })
     }
 

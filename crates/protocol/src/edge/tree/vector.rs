@@ -59,6 +59,20 @@ impl<T: Copy + Default> Vector<T> {
         }
     }
 
+    /// The slots whose numbers pass `test`. Whether one does is a toss-up in a storm, so nothing branches on it.
+    pub fn slots_where(&self, test: impl Fn(T) -> bool) -> Vec<Slot> {
+        let mut slots = Vec::new();
+        for (first, some) in (0..).step_by(256).zip(self.0.chunks(256)) {
+            let (mut passed, mut len) = ([0; 256], 0);
+            for (slot, &number) in (first..).zip(some) {
+                passed[len % 256] = slot;
+                len += usize::from(test(number));
+            }
+            slots.extend_from_slice(&passed[..len]);
+        }
+        slots
+    }
+
     pub fn as_slice(&self) -> &[T] {
         &self.0
     }

@@ -217,7 +217,7 @@ impl Ledgers {
         let mut suspects = BTreeMap::new();
         for node in self.own_nodes(tree) {
             let book = self.book_at(node);
-            for (slot, total) in tree.totals_at(node).filter(|it| it.1 > 0) {
+            for (slot, total) in tree.totals_above_sums(node) {
                 let counted =
                     book.map_or_else(|| tree.sum_under(node, slot), |it| it.shown_sum(slot));
                 if counted < total
