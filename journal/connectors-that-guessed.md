@@ -44,6 +44,12 @@ Each case named here failed on `c662031f` before its fix. No figure of speed was
 
 Tests that let days pass in one step now confirm the date first, so that they still test the majority's rule alone. The test of 36 asked for a sync that is not safe, and now asks for the count.
 
-## Open
+## A third pass at dates
 
-- **A stolen edge closes days.** The date is part of the era, so an edge that refuses one is cut off. "Its own clock, or two peers" needs each peer's word at first hand, since votes are relayed unsigned. And the same edge can still forge a layout, or delete every row.
+An independent check found that the cure of 37 left two holes, and that 38 is not forced. Any number of one-day steps passed, even seconds apart, and the first date was believed outright.
+
+- **A clock is held against the system's uptime,** which goes on in sleep. That replaced the rule of a day at a time. The process's own monotonic clock was the other option, but a laptop would then need an operator each morning.
+- **The first date is held against `founded` in `cluster.toml`,** or the date of the machine that runs `apply`. Certificates are no evidence, since they begin in 1970.
+- **A date in a peer's charter needs the edge's own clock, or a second peer.** Its own clock alone would cut off every edge with a slow one. Forged votes move nothing, since the counting edge needs its own measure. `a_stolen_edge_closes_no_day` was an expected failure.
+
+Forced, by that check: time that passes while no edge runs. An edge cannot know that no other ran, so one that restarts believes a clock up to the next day.

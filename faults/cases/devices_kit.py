@@ -3,6 +3,7 @@ reply.
 """
 
 import datetime
+import functools
 import glob
 import json
 import select
@@ -122,8 +123,11 @@ class ClockedCluster(Cluster):
     def day(self, number):
         return str(self.first_day + datetime.timedelta(number))
 
-    def set_clocks(self, day, *whose):
+    def set_clocks(self, day, *whose, is_confirmed=True):
+        """An edge is first told that the day has come, since its uptime does not pass with its clock."""
         for who in whose:
+            if is_confirmed and day > 0 and isinstance(who, int):
+                self.confirm(day, [who])
             self.file("clock.new", f"{self.shift + round(day * DAY):+d}\n")
             (self.dir / "clock.new").rename(self.dir / f"clock-{who}")
 
@@ -152,15 +156,18 @@ class ClockedCluster(Cluster):
             *self.options,
         )
 
+    @functools.cached_property
+    def administrator(self):
+        return self.token("admin", "administrator")
+
     def confirm(self, day, seats=None):
         """The operator's word that the day has come, which any clocks that give it then need no more."""
         for seat in seats or range(len(self.urls)):
-            self.http(
-                "/v1/confirm-date", {"date": self.day(day)}, self.token("admin", "administrator"), self.urls[seat]
-            )
+            with suppress(OSError):
+                self.http("/v1/confirm-date", {"date": self.day(day)}, self.administrator, self.urls[seat])
 
     def await_agreed(self, day, seats=None):
-        if day > 1:
+        if day > 0:
             self.confirm(day, seats)
         for seat in seats or range(len(self.urls)):
             assert until(lambda: self.ask(seat, "/v1/status").get("agreed_date") == self.day(day), 40), (

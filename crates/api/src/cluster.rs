@@ -102,6 +102,7 @@ fn own_trouble(status: &EdgeStatus) -> Option<String> {
         agreed_date: _,
         // In the notes of `verdict`.
         file_unapplied: _,
+        lacks_date: _,
         turned_away: _,
         resets_await: _,
         replace_after_s: _,

@@ -28,6 +28,14 @@ pub(super) fn notes(survey: &ClusterStatus, layout: &Layout) -> impl Iterator<It
         .into_iter()
         .flatten()
         .chain(turned_away(survey))
+        .chain(no_date(survey))
+}
+
+/// Only a note, since the first vote takes some seconds after a file with dates is applied.
+fn no_date(survey: &ClusterStatus) -> Option<String> {
+    let lacks = survey.statuses().any(|it| it.lacks_date && it.uptime_s > 60);
+    let advice = "No date is agreed, so no day closes. If that lasts, run `driftwood cluster confirm-date` with today's date.";
+    lacks.then(|| advice.into())
 }
 
 /// Only a note, since a caller without a good certificate can claim any seat.
@@ -64,7 +72,7 @@ pub(super) fn wrong_dates(survey: &ClusterStatus) -> Option<String> {
     let edges = named(with_clocks(survey).filter(is_wrong).map(|it| it.edge))?;
     Some(format!(
         "the cluster's date is {agreed}, but it is another day at {edges}; set the clocks right, \
-         or if days have passed in which no edge ran, run `driftwood cluster confirm-date` with today's date"
+         or if they are, run `driftwood cluster confirm-date` with today's date"
     ))
 }
 

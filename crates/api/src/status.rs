@@ -59,6 +59,9 @@ pub struct EdgeStatus {
     /// The date that most edges' clocks have reached, by which old days close. Null unless the SQL file uses dates.
     #[serde(default)]
     pub agreed_date: Option<String>,
+    /// The SQL file uses dates, and none is agreed yet.
+    #[serde(default)]
+    pub lacks_date: bool,
     /// How long the process has run.
     pub uptime_s: u64,
     /// What the process has cost, where the system tells.

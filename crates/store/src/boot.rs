@@ -74,9 +74,9 @@ mod system {
     }
 }
 
-/// The seconds since it began. They go on while the system sleeps, and nobody can set them.
+/// The seconds since the system began. They go on while the system sleeps, and nobody can set them.
 #[cfg(unix)]
-pub(crate) fn uptime_s() -> Option<i64> {
+pub fn uptime_s() -> Option<i64> {
     use rustix::time::{ClockId, clock_gettime};
     #[cfg(any(target_os = "linux", target_os = "android"))]
     let clock = ClockId::Boottime;
@@ -85,7 +85,8 @@ pub(crate) fn uptime_s() -> Option<i64> {
     Some(clock_gettime(clock).tv_sec)
 }
 
+/// This system does not tell.
 #[cfg(not(unix))]
-pub(crate) fn uptime_s() -> Option<i64> {
+pub fn uptime_s() -> Option<i64> {
     None
 }

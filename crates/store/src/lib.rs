@@ -27,6 +27,7 @@ mod usage;
 mod version;
 mod witness;
 
+pub use boot::uptime_s;
 pub use error::StoreError;
 pub use held::Held;
 pub use in_place::InPlace;

@@ -1,6 +1,7 @@
 //! `driftwood cluster confirm-date`: an operator's word that days have passed which no edge has seen.
 
 use anyhow::{Result, ensure};
+use driftwood_client::api::EdgeStatus;
 use driftwood_flow::Date;
 use serde_json::json;
 
@@ -8,7 +9,8 @@ use super::change::{self, Change};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Needed after every edge has been off for over a day, or restored from an older backup. The days up to
+Needed after every edge has been off for over a day, restored from an older backup, or had its clock
+put forward by over an hour. The days up to
 this date then close, and that is final. So take it from a calendar, and not from an edge's clock.")]
 pub struct Options {
     /// Today in UTC.
@@ -25,9 +27,10 @@ pub fn confirm(Options { date, change }: &Options) -> Result<()> {
             client.confirm_date(date.to_string())?;
             client.status()
         })?;
+        let uses_days = |(_, it): &(_, EdgeStatus)| it.agreed_date.is_some() || it.lacks_date;
         ensure!(
-            answers.is_empty() || answers.iter().any(|(_, it)| it.agreed_date.is_some()),
-            "the cluster has no agreed date, so there is none to move"
+            answers.is_empty() || answers.iter().any(uses_days),
+            "this application has no use for a date"
         );
         let agreed =
             answers.iter().filter_map(|(_, it)| it.agreed_date.as_ref()?.parse::<Date>().ok());

@@ -180,7 +180,16 @@ fn hand_over(
     query: AmendQuery,
 ) -> Result<(), Error> {
     let charter = Charter { versions: proposal.versions.clone(), ..Charter::default() };
-    Client::starting_at(profile, seat)?.amend_with(&charter, query).map(drop)
+    let mut client = Client::starting_at(profile, seat)?;
+    client.amend_with(&charter, query)?;
+    if !query.dry_run
+        && charter.versions.uses_days()
+        && let Some(today) = driftwood_flow::Date::in_utc(std::time::SystemTime::now())
+    {
+        // The edges may have nothing else to hold their clocks against. If this fails, `status` asks for it.
+        _ = client.confirm_date(today.to_string());
+    }
+    Ok(())
 }
 
 /// The versions that the answering edges have.

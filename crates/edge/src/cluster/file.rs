@@ -17,6 +17,9 @@ use super::ports;
 pub struct ClusterFile {
     /// Tells this cluster's data from another's.
     pub id: u64,
+    /// The day on which it was made. Edges agree on no first date beyond the next without an operator.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub founded: Option<driftwood_flow::Date>,
     /// The edges. An edge's place in this list is its seat.
     pub edges: Vec<Addresses>,
     /// The seats whose machine has been replaced, each with the tenure of the present one.

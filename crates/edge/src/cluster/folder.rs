@@ -93,6 +93,7 @@ impl ClusterFolder {
         let file = ClusterFile {
             // TOML's integers are signed, and many JSON readers hold only 53 bits.
             id: rand::random_range(1..1 << 53),
+            founded: driftwood_flow::Date::in_utc(std::time::SystemTime::now()),
             keys,
             secrets: Default::default(),
             issuers: Default::default(),

@@ -158,7 +158,7 @@ impl Driver {
             self.hear_rules();
             let sync_arrivals = self.take_requests();
             self.shell.found_if_allowed(&mut self.edge);
-            tell_date(&mut self.edge);
+            self.shell.tell_date(&mut self.edge);
             // The flush may take the edge to have caught up, with writes whose commit then fails.
             let so_far = self.edge.outage().clone();
             let outputs = self.edge.flush(self.shell.now(), &mut self.shell.disk);
@@ -359,13 +359,16 @@ impl Driver {
     }
 }
 
-fn tell_date(edge: &mut Edge) {
-    let now = SystemTime::now();
-    Date::in_utc(now).into_iter().for_each(|today| edge.set_date(today));
-    edge.set_time(now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs());
-}
-
 impl Shell {
+    fn tell_date(&self, edge: &mut Edge) {
+        let now = SystemTime::now();
+        let unix_s = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        Date::in_utc(now).into_iter().for_each(|today| edge.set_date(today));
+        edge.set_time(unix_s);
+        let uptime_s = driftwood_store::uptime_s().unwrap_or((self.now() / 1000).cast_signed());
+        edge.measure_clock(unix_s.cast_signed(), uptime_s, self.identity.folder.file().founded);
+    }
+
     fn now(&self) -> Millis {
         CLOCK_START_MS + self.started.elapsed().as_millis() as Millis
     }

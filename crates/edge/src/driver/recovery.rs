@@ -119,7 +119,7 @@ impl Shell {
         if self.founding.has_lost_witness() {
             edge.doubt_rules(&mut self.disk);
         }
-        super::tell_date(&mut edge);
+        self.tell_date(&mut edge);
         self.founding.honoured = None;
         self.found_if_allowed(&mut edge);
         self.publish_charter(&edge)?;

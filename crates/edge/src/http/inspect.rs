@@ -180,6 +180,7 @@ impl Service {
             layout_version: self.charter.borrow().layout.version(),
             clock_s: jsonwebtoken::get_current_timestamp(),
             agreed_date: self.charter.borrow().date.filter(|_| uses_days).map(|it| it.to_string()),
+            lacks_date: uses_days && { self.charter.borrow().date }.is_none(),
             uptime_s: self.started.elapsed().as_secs(),
             process: crate::process::cost(),
             caught_up: !core.catching_up && !core.is_behind && seal_trouble.is_none(),

@@ -229,9 +229,19 @@ impl Edge {
     ///
     /// Parts from a later release were left out when it was decoded. Its digest counts as covered all the
     /// same, so edges of two releases fetch each other's charter once for each change, and not for ever.
-    pub(super) fn hear_charter(&mut self, sent: &SentCharter, now: Millis, disk: &mut dyn Storage) {
+    pub(super) fn hear_charter(
+        &mut self,
+        from: EdgeId,
+        sent: &SentCharter,
+        now: Millis,
+        disk: &mut dyn Storage,
+    ) {
         let SentCharter { charter: other, digest, has_unreadable_sql } = sent;
-        let vetted = self.charter().vet(other, &self.state.amendments.is_endorsed);
+        let mut vetted = self.charter().vet(other, &self.state.amendments.is_endorsed);
+        let is_news =
+            other.restoration == self.charter().restoration && other.date > self.charter().date;
+        let doubted =
+            vetted.date.take_if(|date| is_news && !self.clocks.believes(from, *date, *digest));
         self.take_charter(&vetted, now, disk);
         let amendments = &mut self.state.amendments;
         if *has_unreadable_sql {
@@ -241,7 +251,7 @@ impl Edge {
             amendments.fetch_at = now + DETOUR_MS;
         } else if amendments.foreign.is_some_and(|foreign| foreign == vetted.digest()) {
             amendments.foreign = Some(*digest);
-        } else {
+        } else if doubted.is_none() {
             amendments.note_covered(*digest);
         }
     }

@@ -5,8 +5,8 @@
 //! That date is part of the era, so no edge takes totals that lack a day before it has closed that day.
 //! It is only a lower bound. So it overrules a device's clock only while a majority votes for that very date.
 //!
-//! Invariant: the charter's date is one that most clocks had reached within the same few seconds. It skips no
-//! day that no edge has seen pass, but on an operator's word.
+//! Invariant: the charter's date is one that most clocks had reached within the same few seconds. Some edge has
+//! measured the time until then, or has an operator's word. No one edge's charter brings a date by itself.
 //! Cost: a few bits for each edge in each hello, and a pass over the totals once a day.
 
 use std::collections::BTreeMap;
@@ -19,13 +19,21 @@ use crate::{Charter, EdgeId, Layout, Storage, wire::fields};
 
 /// A vote that is not renewed lapses, so clocks that are wrong one after another never add up.
 const VOTE_LIFE_S: u8 = 20;
+const DAY_S: i64 = 24 * 60 * 60;
+/// How far a running edge's clock may be put forward, in all, and still be believed.
+const STEP_S_MAX: i64 = 60 * 60;
 
 /// The edge's own date, and the votes that it has heard.
 #[derive(Default)]
 pub(super) struct Clocks {
     own: Option<Date>,
-    /// The latest date that its clock has come to a day at a time, or that an operator has confirmed.
+    /// The latest date that measured time accounts for, or that an operator has confirmed.
     credible: Option<Date>,
+    confirmed: Option<Date>,
+    /// When the system began to run, by a reading of the clock that is believed.
+    boot_s: Option<i64>,
+    /// The dates that other edges' charters have had, with the digests of those.
+    claims: BTreeMap<EdgeId, (Date, u64)>,
     votes: BTreeMap<EdgeId, Vote>,
 }
 
@@ -87,12 +95,28 @@ impl Clocks {
         let mut dates = Vec::from_iter(dates);
         // An edge that has not voted sorts first, so it counts against, whether it is in reach or not.
         dates.sort_unstable();
-        let date =
-            dates.iter().nth_back(dates.len() / 2)?.filter(|&date| Some(date) > charter.date)?;
-        (charter.date.is_none()
-            || is_within_a_day(date, charter.date)
-            || Some(date) <= self.credible)
-            .then_some(date)
+        let date = *dates.iter().nth_back(dates.len() / 2)?;
+        date.filter(|_| charter.date < date && date <= self.credible)
+    }
+
+    /// The latest date that another edge has in its charter, and that its own clock or a second edge bears out.
+    fn borne_out(&self) -> Option<Date> {
+        let mut dates = Vec::from_iter(self.claims.values().map(|&(date, _)| date));
+        dates.sort_unstable();
+        let reached = dates.iter().rfind(|&&date| self.own.is_none_or(|own| date <= own));
+        reached.max(dates.iter().nth_back(1)).copied()
+    }
+
+    /// Notes the `date` in the charter of edge `from`, which has this `digest`. Says whether it may be taken.
+    pub fn believes(&mut self, from: EdgeId, date: Date, digest: u64) -> bool {
+        self.claims.insert(from, (date, digest));
+        Some(date) <= self.borne_out()
+    }
+
+    /// Whether that charter has been heard, and its date is not believed. To fetch it again would tell nothing.
+    pub fn doubts(&self, from: EdgeId, digest: u64) -> bool {
+        let claim = self.claims.get(&from);
+        claim.is_some_and(|&(date, known)| known == digest && Some(date) > self.borne_out())
     }
 
     /// Whether its own clock gives the charter's date, and so do those of a majority of all the edges.
@@ -105,23 +129,36 @@ impl Clocks {
     }
 }
 
-fn is_within_a_day(date: Date, of: Option<Date>) -> bool {
-    of.is_some_and(|of| date.days() <= of.days() + 1)
-}
-
 impl Edge {
     /// Tells it the date in UTC, by its machine's clock. Its own readers get that for `CURRENT_DATE`,
     /// unless the cluster has agreed on a later one.
     pub fn set_date(&mut self, today: Date) {
         self.clocks.own = Some(today);
-        if is_within_a_day(today, self.clocks.credible.max(self.charter().date)) {
-            self.confirm_date(today);
-        }
         self.show_date();
+    }
+
+    /// Holds its clock against the system's uptime, which nobody can set. `founded` is the date on which the
+    /// cluster was made.
+    pub fn measure_clock(&mut self, unix_s: i64, uptime_s: i64, founded: Option<Date>) {
+        let known = self.charter().date.or(founded).map(Date::days);
+        let (clocks, today) = (&mut self.clocks, unix_s.div_euclid(DAY_S));
+        // The time for which no edge ran cannot be measured, so a start is believed as far as the next day.
+        let is_start = clocks.boot_s.is_none() && Some(today - 1) <= known;
+        if is_start || Some(today) <= clocks.confirmed.map(Date::days) {
+            clocks.boot_s = Some(unix_s - uptime_s);
+        }
+        // A clock that is behind is measured afresh once it has been put right.
+        clocks.boot_s.take_if(|_| {
+            Some(today) < known && clocks.confirmed.is_none_or(|it| it.days() != today)
+        });
+        let measured_s = clocks.boot_s.map(|boot_s| unix_s.min(boot_s + uptime_s + STEP_S_MAX));
+        let date = measured_s.and_then(|it| Date::from_days(it.div_euclid(DAY_S)));
+        clocks.credible = clocks.credible.max(date);
     }
 
     /// Takes it as known that `date` has come. The agreed date goes there once most clocks give it.
     pub fn confirm_date(&mut self, date: Date) {
+        self.clocks.confirmed = Some(date);
         self.clocks.credible = self.clocks.credible.max(Some(date));
     }
 
@@ -149,7 +186,8 @@ impl Edge {
         }
         let date = self.clocks.count(self.identity.seat, &self.state.amendments.charter, now);
         self.state.is_date_confirmed = self.clocks.confirm(self.identity.seat, self.charter());
-        if date.is_some() && !self.identity.catching_up {
+        let date = date.filter(|_| !self.identity.catching_up).max(self.clocks.borne_out());
+        if date > self.charter().date {
             self.amend(&Charter { date, ..Charter::default() }, now, disk);
         }
     }

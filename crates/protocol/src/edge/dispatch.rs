@@ -122,7 +122,7 @@ impl Edge {
         if let Message::Charter(charter) | Message::Answer(Answer { charter: Some(charter), .. }) =
             &envelope.message
         {
-            self.hear_charter(charter, now, disk);
+            self.hear_charter(from, charter, now, disk);
         }
         // An edge of this era has stored the same versions.
         if envelope.era == self.links.era() && !may_be_dead {
@@ -181,7 +181,9 @@ impl Edge {
                 let is_linked = hello.hears_you || io.links.patience_ms() > 0;
                 let age_ms = if is_linked { hello.backlog_age_ms } else { 0 };
                 self.lag.note_backlog(from, age_ms, hello.progress, tree.sum(), now);
-                amendments.on_digest(from, hello.charter_digest, io);
+                if !self.clocks.doubts(from, hello.charter_digest) {
+                    amendments.on_digest(from, hello.charter_digest, io);
+                }
                 if hello.is_caught_up {
                     amendments.on_caught_up_digest(from, hello.charter_digest);
                 }

@@ -1,6 +1,9 @@
 //! Closing days: whose clocks decide, and what becomes of a closed day's keys.
 
-use std::sync::{Arc, LazyLock};
+use std::{
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
 
 use driftwood_flow::{App, Date, Key, RelationId, TallyOp, Value};
 use driftwood_protocol::{Charter, MemoryStorage, Request, Tuning, device::Uptime};
@@ -48,6 +51,22 @@ fn set_clocks(cluster: &mut Cluster, seats: impl IntoIterator<Item = u16>, day: 
 fn jump_clocks(cluster: &mut Cluster, seats: impl IntoIterator<Item = u16>, day: i64) {
     seats.into_iter().for_each(|seat| cluster.edge_mut(seat).set_date(date(day)));
     cluster.run(30_000);
+}
+
+/// These clocks give so many hours after day 0 began, when their systems have run for `uptime_h`.
+fn tick(cluster: &mut Cluster, seats: Range<u16>, clock_h: i64, uptime_h: i64) {
+    for seat in seats.clone() {
+        let unix_s = (date(0).days() * 24 + clock_h) * 3600;
+        cluster.edge_mut(seat).measure_clock(unix_s, uptime_h * 3600, Some(date(0)));
+    }
+    jump_clocks(cluster, seats, clock_h.div_euclid(24));
+}
+
+/// No operator has confirmed a date.
+fn unattended(size: u16) -> Cluster {
+    let mut cluster = Cluster::running(APP.clone(), size, Tuning::default());
+    tick(&mut cluster, 0..size, 12, 0);
+    cluster
 }
 
 fn agreed(cluster: &Cluster) -> Vec<i64> {
@@ -273,41 +292,69 @@ fn the_lead_that_an_earlier_release_has_stored_is_not_believed() {
 }
 
 #[test]
-#[should_panic(expected = "honest edges have closed open days")]
-fn known_issue_a_stolen_edge_closes_days() {
+fn a_stolen_edge_closes_no_day() {
     let mut cluster = cluster(3);
     let forged = Charter { date: Some(date(400)), ..Charter::default() };
     cluster.try_ask(0, Request::Amend(forged.into())).unwrap();
     cluster.run(10_000);
     assert_eq!(agreed(&cluster)[1..], [0, 0], "honest edges have closed open days");
+    set_clocks(&mut cluster, 1..3, 1);
+    assert_eq!(agreed(&cluster)[1..], [1, 1]);
 }
 
 #[test]
 fn clocks_that_jump_close_no_day_until_an_operator_confirms_the_date() {
-    let mut cluster = cluster(3);
-    for day in [400, 2, 0, 3] {
-        jump_clocks(&mut cluster, 0..3, day);
-        cluster.restart(1);
+    let mut cluster = unattended(3);
+    for clock_h in [23, 24, 48, 9600, 12, 72] {
+        tick(&mut cluster, 0..3, clock_h, 0);
         assert_eq!(agreed(&cluster), [0; 3], "a jump of the clocks has closed open days");
     }
+    cluster.restart(1);
     cluster.wipe_with(2, APP.clone());
-    jump_clocks(&mut cluster, 0..3, 3);
-    for (confirmed, due) in [(2, 0), (400, 3)] {
+    tick(&mut cluster, 0..3, 72, 0);
+    for (confirmed, due) in [(2, 0), (3, 3)] {
         cluster.try_ask(0, Request::ConfirmDate(date(confirmed))).unwrap();
-        cluster.run(10_000);
+        tick(&mut cluster, 0..3, 72, 0);
         assert_eq!(agreed(&cluster), [due; 3]);
     }
+    tick(&mut cluster, 0..3, 96, 24);
+    assert_eq!(agreed(&cluster), [4; 3]);
 }
 
 #[test]
-fn an_edge_that_has_seen_the_days_pass_needs_no_operator() {
-    let mut cluster = cluster(2);
-    cluster.cut_off.insert(1);
-    (1..=3).for_each(|day| jump_clocks(&mut cluster, [0], day));
-    assert_eq!(agreed(&cluster), [0; 2]);
-    cluster.cut_off.clear();
-    jump_clocks(&mut cluster, [1], 3);
+fn an_edge_that_has_measured_the_days_needs_no_operator() {
+    let mut cluster = unattended(2);
+    cluster.restart(1);
+    tick(&mut cluster, 0..2, 72, 60);
     assert_eq!(agreed(&cluster), [3; 2]);
+
+    // Both are off for a night, and start with clocks that have yet to be set.
+    (0..2).for_each(|seat| cluster.restart(seat));
+    tick(&mut cluster, 0..2, -9000, 0);
+    tick(&mut cluster, 0..2, 100, 0);
+    assert_eq!(agreed(&cluster), [4; 2]);
+}
+
+#[test]
+fn the_first_date_is_held_against_the_day_on_which_the_cluster_was_made() {
+    let mut cluster = Cluster::running(APP.clone(), 3, Tuning::default());
+    for clock_h in [9600, -9600] {
+        tick(&mut cluster, 0..3, clock_h, 0);
+        assert_eq!(cluster.edge(0).charter().date, None);
+    }
+    tick(&mut cluster, 0..3, 30, 0);
+    assert_eq!(agreed(&cluster), [1; 3]);
+}
+
+#[test]
+fn an_edge_with_a_slow_clock_takes_the_date_from_two_others() {
+    let mut cluster = cluster(3);
+    jump_clocks(&mut cluster, [2], -400);
+    set_clocks(&mut cluster, 0..2, 1);
+    assert_eq!(agreed(&cluster), [1; 3]);
+    cluster.wipe_with(2, APP.clone());
+    jump_clocks(&mut cluster, [2], -400);
+    assert_eq!(agreed(&cluster), [1; 3]);
 }
 
 #[test]
