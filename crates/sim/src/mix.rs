@@ -42,6 +42,8 @@ pub(super) struct Mix {
     pub has_slices: bool,
     /// The SQL file has policies, and phones' roles and claims keep changing.
     pub has_tokens: bool,
+    /// Games are shipped before any edge has their file, even without tokens.
+    pub has_early_games: bool,
     /// Disks are slow, edges starved and links late.
     pub has_slow_edges: bool,
     /// Keepers are away for long, and in the end one is gone for good.
@@ -107,6 +109,7 @@ impl Mix {
             day_ms: None,
             has_slices: false,
             has_tokens: false,
+            has_early_games: false,
             has_slow_edges: false,
             has_absences: false,
             has_a_seal: false,

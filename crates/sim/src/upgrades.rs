@@ -131,10 +131,11 @@ impl World {
     pub fn upgrade(&mut self) -> Result<()> {
         let edge = self.any_edge();
         let Some(version) = self.version_at(edge) else { return Ok(()) };
-        if self.mix.has_tokens && self.befalls("game_shipped_early", 0.3) {
+        let has_policies = self.mix.has_tokens;
+        if (has_policies || self.mix.has_early_games) && self.befalls("game_shipped_early", 0.3) {
             // No edge may have this file until the history heals, so the game's clicks leave gaps.
             let shape = self.upgrades.shape(&version);
-            let shape = Shape { additions: shape.additions | CLICKS, has_policies: true, ..shape };
+            let shape = Shape { additions: shape.additions | CLICKS, has_policies, ..shape };
             let (app, number) = (shape.app(), self.rng.random_range(0..self.phones.len()));
             self.upgrades.0.insert(app.digest(), shape);
             return self.update_game(number, app);

@@ -179,12 +179,14 @@ fn a_sealed_ledger_reports_each_doubt_once_and_masks_nothing() {
 
 #[test]
 fn new_files_among_every_fault_break_no_promise() {
-    let mix = |seed| Mix { has_upgrades: true, ..Mix::draw(seed) };
-    let seeds = (0..300).into_par_iter();
+    // By chance, only about one history in a few hundred has a game that is ahead of its edge.
+    let mix = |seed| Mix { has_upgrades: true, has_early_games: seed >= 300, ..Mix::draw(seed) };
+    let seeds = (0..320).into_par_iter();
     let histories = seeds.map(|seed| play(seed, mix(seed)));
     let summary = histories.reduce(Summary::default, Summary::plus);
     assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
-    for path in ["games_ahead_of_their_edge", "rivals_left", "rivals_met", "versions_taken_up"] {
+    assert!(summary.paths.get("games_ahead_of_their_edge") >= Some(&10), "{:?}", summary.paths);
+    for path in ["rivals_left", "rivals_met", "versions_taken_up"] {
         assert!(summary.paths.get(path) > Some(&0), "no history reached {path}");
     }
 }
