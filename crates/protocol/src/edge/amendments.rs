@@ -481,7 +481,8 @@ impl Edge {
                     self.catch_up.note_reachable();
                 }
                 let (amendments, digest) = (&mut self.state.amendments, hello.charter_digest);
-                let is_behind = amendments.on_digest(from, digest, io);
+                let is_behind =
+                    !self.clocks.doubts(from, digest) && amendments.on_digest(from, digest, io);
                 if !is_behind
                     && ![amendments.foreign, amendments.unreadable].contains(&Some(digest))
                 {

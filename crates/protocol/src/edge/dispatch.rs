@@ -181,9 +181,7 @@ impl Edge {
                 let is_linked = hello.hears_you || io.links.patience_ms() > 0;
                 let age_ms = if is_linked { hello.backlog_age_ms } else { 0 };
                 self.lag.note_backlog(from, age_ms, hello.progress, tree.sum(), now);
-                if !self.clocks.doubts(from, hello.charter_digest) {
-                    amendments.on_digest(from, hello.charter_digest, io);
-                }
+                amendments.on_digest(from, hello.charter_digest, io);
                 if hello.is_caught_up {
                     amendments.on_caught_up_digest(from, hello.charter_digest);
                 }
