@@ -52,4 +52,4 @@ An independent check found that the cure of 37 left two holes, and that 38 is no
 - **The first date is held against `founded` in `cluster.toml`,** or the date of the machine that runs `apply`. Certificates are no evidence, since they begin in 1970.
 - **A date in a peer's charter needs the edge's own clock, or a second peer.** Its own clock alone would cut off every edge with a slow one. Forged votes move nothing, since the counting edge needs its own measure. `a_stolen_edge_closes_no_day` was an expected failure.
 
-Forced, by that check: time that passes while no edge runs. An edge cannot know that no other ran, so one that restarts believes a clock up to the next day.
+Forced, by that check: time that passes while no edge runs. Still open: one edge that restarts believes its clock up to the next day, though others ran and saw the step. If only credible dates were votes, it would take a majority of restarts.

@@ -322,6 +322,15 @@ fn clocks_that_jump_close_no_day_until_an_operator_confirms_the_date() {
 }
 
 #[test]
+#[should_panic(expected = "one restart has closed a day")]
+fn known_issue_one_restart_closes_a_day_under_clocks_that_have_stepped() {
+    let mut cluster = unattended(3);
+    cluster.restart(1);
+    tick(&mut cluster, 0..3, 36, 0);
+    assert_eq!(agreed(&cluster), [0; 3], "one restart has closed a day");
+}
+
+#[test]
 fn an_edge_that_has_measured_the_days_needs_no_operator() {
     let mut cluster = unattended(2);
     cluster.restart(1);
