@@ -40,6 +40,7 @@ a random name, and starts again if that has changed. That costs a commit for eac
 ## No witness
 
 A copy of a profile has everything that a page can store. A new writer at each load is safe, but costs a mark each time. So the storage is believed, and a copy is found out by the hashes in its marks.
+That alone missed a copy that made the very same writes, and called them safe. So each load calls `suspect_rollback`, which tags the first write at random.
 
 ## Localhost
 

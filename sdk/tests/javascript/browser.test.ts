@@ -1,7 +1,7 @@
 // What only a browser can get wrong, in the one that `BROWSER` names.
 
 import assert from "node:assert/strict";
-import { cpSync, readFileSync, rmSync } from "node:fs";
+import { cpSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { after, test, type TestContext } from "node:test";
@@ -235,27 +235,33 @@ test("a full quota fails the write, and harms nothing", async (t) => {
 });
 
 test("storage that is copied or rolled back doubles nothing, and says what is in doubt", async (t) => {
-  const [profile, copy] = [join(scratch(), "profile"), join(scratch(), "profile")];
+  const [profile, ...copies] = range(0, 2).map(() => join(scratch(), "profile"));
   const visit = async (profile: string, play: (page: Page) => Promise<unknown>) => {
     const browser = await launch(t, profile);
     await play(await open(await browser.tab(site.url), options("copied")));
     await browser.kill();
   };
   await visit(profile, (page) => add(page, 8, 10));
-  cpSync(profile, copy, { recursive: true, verbatimSymlinks: true });
+  for (const copy of copies) cpSync(profile, copy, { recursive: true, verbatimSymlinks: true });
   await visit(profile, (page) => add(page, 8, 5).then(() => deliver(page)));
   await cluster.expectCount(8, 15);
-  rmSync(profile, { recursive: true });
-  await visit(copy, async (page) => {
-    // These take the stamps of writes that the other copy has delivered.
-    await add(page, 9, 3);
+  await visit(copies[0], async (page) => {
+    // These are the very writes that the first has delivered, under the same stamps.
+    await add(page, 8, 5);
     await until(() => page.evaluate(async () => (await phone.sync()).current));
     const { inDoubt, forks } = await status(page);
-    assert(inDoubt >= 3 && forks === 1, JSON.stringify({ inDoubt, forks }));
+    assert(inDoubt >= 5 && forks === 1, JSON.stringify({ inDoubt, forks }));
     await add(page, 10, 2);
     await page.evaluate(() => phone.sync());
   });
   await cluster.expectCount(10, 2);
+  // One that syncs before it writes loses nothing.
+  await visit(copies[1], async (page) => {
+    await until(() => page.evaluate(async () => (await phone.sync()).current));
+    await add(page, 9, 3);
+    await page.evaluate(() => phone.sync());
+  });
+  await cluster.expectCount(9, 3);
   await cluster.expectCount(8, 15);
 });
 
