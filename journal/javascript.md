@@ -60,7 +60,20 @@ The aim was 800 KB compressed. It is missed.
 No one part is to blame. In the last, each gzipped by itself: `flow` 193 KB, `protocol` 207, sqlparser 217, instances of `BTreeMap` and of sorting 126, data 91, the engine 52, the sync loop 44.
 A device compiles each new SQL file that an edge sends it, so the compiler cannot be left out. Neither flag reaches the aim, so neither is used.
 
+## Speed
+
+Nine rounds on a machine that ran nothing else; [the manual](../docs/building/javascript.md#size-and-speed) has the ranges. Nothing has been profiled or tuned.
+
+| Aim | Chromium, median | Firefox, median | |
+|---|---|---|---|
+| A return within twice the native time, which is 67 ms | 215 ms | 218 ms | Missed: 3.2 times |
+| Opening 40,000 rows within 300 ms | 440 ms | 318 ms | Missed |
+| No task of over 50 ms on the page's thread | 31 ms at most | 23 ms at most | Met |
+
+To try first: the module is compiled before IndexedDB is read, and not beside it; stored bytes are copied four times on their way into it; and it is built without SIMD.
+
 ## Wrong guesses
 
 - `wasm-opt` would help. It gains nothing after Brotli.
+- Only `cargo xtask sdk` calls `bundle`. The fault cases do too, and none could start until its arguments were as before.
 - A quota error leaves IndexedDB as it was. In Firefox the next read-write transaction may put nothing, since it is used to free space. The exception also reached the page as the shared worker's `error`, which was taken for a failure to start.
