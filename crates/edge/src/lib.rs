@@ -16,6 +16,7 @@ mod driver;
 mod failure;
 mod http;
 mod keyring;
+mod link_chains;
 mod links;
 mod metrics;
 pub mod network;

@@ -9,7 +9,7 @@ use rustls::{
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
     server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier},
-    sign::{CertifiedKey, SingleCertAndKey},
+    sign::CertifiedKey,
     time_provider::TimeProvider,
     version::TLS13,
 };
@@ -18,6 +18,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::{
     cluster::{self, ClusterError, ClusterFolder, Credentials},
     keyring::Keyring,
+    link_chains::{LinkChains, NamingVerifier},
 };
 
 /// In the handshake of a link: the dialler wants only the seal keys.
@@ -45,6 +46,8 @@ pub(crate) struct Tls {
     accept_links: ServerConfig,
     certified: CertifiedKey,
     distant_introductions: Arc<[CertificateDer<'static>]>,
+    /// For machines that no chain through the present CA can convince. As a rule it is empty.
+    oldest_chain: Vec<CertificateDer<'static>>,
     pub dial_links: TlsConnector,
     /// Shows no certificate, and so gets only the other edge's greeting, and its word if this one is out.
     pub dial_unnamed: TlsConnector,
@@ -101,9 +104,11 @@ impl Tls {
         accept_links.alpn_protocols =
             vec![SEAL_KEYS_ALPN.to_vec(), RULES_ALPN.to_vec(), WEBHOOKS_ALPN.to_vec()];
 
+        let verifier = NamingVerifier::new(roots, provider.clone())?;
         let dialler = ClientConfig::builder_with_details(provider, Arc::new(AnyTime))
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots);
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(verifier));
         let mut dial_unnamed = dialler.clone().with_no_client_auth();
         dial_unnamed.resumption = Resumption::disabled();
         let mut dial_links = dialler.with_client_auth_cert(chain, key)?;
@@ -116,6 +121,7 @@ impl Tls {
             certified,
             distant_introductions: chain_in(&cluster::distant_introductions_in(&credentials.key))
                 .into(),
+            oldest_chain: chain_in(&cluster::oldest_chain_in(&credentials.key)),
             dial_links: Arc::new(dial_links).into(),
             dial_unnamed: Arc::new(dial_unnamed).into(),
         })
@@ -140,7 +146,7 @@ impl Tls {
             }
         }
         let mut config = self.accept_links.clone();
-        config.cert_resolver = Arc::new(SingleCertAndKey::from(certified));
+        config.cert_resolver = Arc::new(LinkChains::new(certified, &self.oldest_chain));
         acceptor(config)
     }
 }

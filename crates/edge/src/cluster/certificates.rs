@@ -22,6 +22,8 @@ const INTRODUCTIONS_MAX: usize = 6;
 const SHORTCUTS_MAX: usize = 54;
 /// In an edge's `key.pem`, the label of the introductions that endorsements lack. Other programs pass over those.
 const DISTANT_LABEL: &str = " DISTANT INTRODUCTION-----";
+/// The same for the chain that convinces the earliest authority that anything can.
+const OLDEST_CHAIN_LABEL: &str = " OLDEST CHAIN-----";
 const CERTIFICATE_LABEL: &str = " CERTIFICATE-----";
 
 /// Stands for a key or a request, and gives away neither. It fits in a label of a DNS name.
@@ -61,6 +63,11 @@ pub(super) fn split_key(pem: &str) -> (&str, &str) {
 /// The [distant introductions](Authority::distant_introductions) in an edge's `key.pem`, as certificates.
 pub(crate) fn distant_introductions_in(pem: &str) -> String {
     split_key(pem).0.replace(DISTANT_LABEL, CERTIFICATE_LABEL)
+}
+
+/// The [oldest chain](Authority::oldest_chain) in an edge's `key.pem`, as certificates.
+pub(crate) fn oldest_chain_in(pem: &str) -> String {
+    split_key(pem).0.replace(OLDEST_CHAIN_LABEL, CERTIFICATE_LABEL)
 }
 
 /// Signs edges' certificates.
@@ -129,6 +136,33 @@ impl Authority {
         Ok((direct + &keyless).replace(CERTIFICATE_LABEL, DISTANT_LABEL))
     }
 
+    /// A second certificate for an edge's `key`, with its introductions, or nothing if there is no need.
+    ///
+    /// The oldest of the `former_keys` may be six introductions from an authority whose key an earlier release has
+    /// not kept. A seventh is too many for a verifier, so that oldest key must sign for the edge itself.
+    pub fn oldest_chain(
+        &self,
+        key: &str,
+        seat: (u16, u64),
+        generation: u32,
+        former_keys: &str,
+        former: &str,
+    ) -> Result<String, rcgen::Error> {
+        let keys = Vec::from_iter(former_keys.split_inclusive(KEY_END));
+        let keyless = self.introductions_with(former).skip(keys.len()).take(INTRODUCTIONS_MAX);
+        let keyless = Vec::from_iter(keyless);
+        let Some(oldest) = keys.first().filter(|_| keyless.len() == INTRODUCTIONS_MAX) else {
+            return Ok(String::new());
+        };
+        let certificate = Self::from_pem(self.cluster_id, oldest)?.certify(
+            &KeyPair::from_pem(key)?,
+            seat,
+            generation,
+            [],
+        )?;
+        Ok((certificate + &keyless.concat()).replace(CERTIFICATE_LABEL, OLDEST_CHAIN_LABEL))
+    }
+
     fn introductions_by<'a>(
         &self,
         keys: impl Iterator<Item = &'a str>,
@@ -146,6 +180,19 @@ impl Authority {
     /// One certificate serves an edge both as a server and, on links that it dials, as a client.
     pub fn issue<'a>(
         &self,
+        seat: (u16, u64),
+        generation: u32,
+        hosts: impl IntoIterator<Item = &'a str>,
+    ) -> Result<String, rcgen::Error> {
+        let key = generate_key()?;
+        Ok(key.serialize_pem()
+            + &self.certify(&key, seat, generation, hosts)?
+            + &self.introductions)
+    }
+
+    fn certify<'a>(
+        &self,
+        key: &KeyPair,
         (seat, tenure): (u16, u64),
         generation: u32,
         hosts: impl IntoIterator<Item = &'a str>,
@@ -154,16 +201,17 @@ impl Authority {
         names.extend(hosts.into_iter().map(str::to_owned));
         names
             .extend((generation > 0).then(|| format!("generation-{generation}.driftwood.invalid")));
-        Ok(self.sign(names, seat_name(seat, tenure))? + &self.introductions)
+        self.sign(key, names, seat_name(seat, tenure))
     }
 
     /// Certificates in PEM which prove that the holder of this key asks for `subject`. Being a
     /// chain, they convince an edge that trusts an authority before this one, as far back as the
     /// `former` introductions reach.
     pub fn endorse(&self, subject: &[u8], former: &str) -> Result<String, rcgen::Error> {
-        let pem = self.sign([endorsement_name(subject)].into(), "endorsement".into())?;
+        let pem =
+            self.sign(&generate_key()?, [endorsement_name(subject)].into(), "endorsement".into())?;
         let chain = self.introductions_with(former).take(INTRODUCTIONS_MAX);
-        Ok(split_key(&pem).1.to_owned() + &chain.collect::<String>())
+        Ok(pem + &chain.collect::<String>())
     }
 
     /// Its introductions, and then the `former` ones.
@@ -174,7 +222,12 @@ impl Authority {
         all.map(|it| [CERTIFICATE_START, it].concat())
     }
 
-    fn sign(&self, names: BTreeSet<String>, common_name: String) -> Result<String, rcgen::Error> {
+    fn sign(
+        &self,
+        key: &KeyPair,
+        names: BTreeSet<String>,
+        common_name: String,
+    ) -> Result<String, rcgen::Error> {
         let mut params = CertificateParams::new(Vec::from_iter(names))?;
         params.not_before = date_time_ymd(1970, 1, 1);
         params.distinguished_name.push(DnType::CommonName, common_name);
@@ -182,9 +235,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = generate_key()?;
-        let certificate = params.signed_by(&key, &self.issuer)?.pem();
-        Ok(key.serialize_pem() + &certificate)
+        Ok(params.signed_by(key, &self.issuer)?.pem())
     }
 
     fn new(cluster_id: u64, key: KeyPair, introductions: String) -> Result<Self, rcgen::Error> {

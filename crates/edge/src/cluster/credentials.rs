@@ -171,9 +171,11 @@ impl ClusterFolder {
         let tenure = file.tenure(EdgeId(seat));
         let pem = authority.issue((seat, tenure), file.keys.generation, hosts)?;
         let (key, chain) = split_key(&pem);
-        let distant = authority
-            .distant_introductions(&self.former_ca_keys()?, &self.former_introductions()?)?;
-        self.write_key(seat, &[key, &distant, chain].concat())
+        let (keys, former) = (self.former_ca_keys()?, self.former_introductions()?);
+        let distant = authority.distant_introductions(&keys, &former)?;
+        let oldest =
+            authority.oldest_chain(key, (seat, tenure), file.keys.generation, &keys, &former)?;
+        self.write_key(seat, &[key, &distant, &oldest, chain].concat())
     }
 
     fn write_key(&self, seat: u16, pem: &str) -> Result<(), ClusterError> {

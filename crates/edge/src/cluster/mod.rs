@@ -24,7 +24,8 @@ mod token;
 pub use crate::tls::is_endorsed;
 pub use crate::tokens::{KeySet, TokenError, TokenVerifier};
 pub(crate) use certificates::{
-    distant_introductions_in, endorsement_name, fingerprint, generation_named, seat_name,
+    distant_introductions_in, endorsement_name, fingerprint, generation_named, oldest_chain_in,
+    seat_name,
 };
 pub(crate) use credentials::{good_seal_keys, new_seal_key};
 pub use driftwood_api::{Credentials, ENDORSEMENT_HEADER, Profile};

@@ -214,7 +214,16 @@ impl ClusterFolder {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use driftwood_protocol::EdgeId;
+    use rustls::{
+        ClientConfig, RootCertStore,
+        client::Resumption,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, pem::PemObject},
+    };
+    use tokio_rustls::TlsConnector;
 
     use super::*;
     use crate::{
@@ -222,17 +231,31 @@ mod tests {
         tls::{Tls, server_name},
     };
 
-    /// Whether a machine with the keys `old` believes `present` within so many dials that it all but must.
-    async fn believes(old: &Tls, present: &Tls, proof: &str) -> bool {
-        for _ in 0..100 {
-            let (near, far) = tokio::io::duplex(1 << 17);
-            let accept = present.link_acceptor([proof].into_iter()).accept(far);
-            let dial = old.dial_unnamed.connect(server_name(EdgeId(0), 0), near);
-            if tokio::join!(dial, accept).0.is_ok() {
+    async fn shakes_hands(dialler: &TlsConnector, present: &Tls, proof: &str) -> bool {
+        let (near, far) = tokio::io::duplex(1 << 17);
+        let accept = present.link_acceptor([proof].into_iter()).accept(far);
+        tokio::join!(dialler.connect(server_name(EdgeId(0), 0), near), accept).0.is_ok()
+    }
+
+    /// Whether an `old` machine believes `present` within so many dials that it all but must.
+    async fn believes(old: &TlsConnector, present: &Tls, proof: &str) -> bool {
+        for _ in 0..200 {
+            if shakes_hands(old, present, proof).await {
                 return true;
             }
         }
         false
+    }
+
+    /// How an earlier release dials. It does not name the CA that it trusts.
+    fn earlier_dialler(ca: &str) -> TlsConnector {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(ca.as_bytes()).unwrap()).unwrap();
+        let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into());
+        let builder = builder.with_safe_default_protocol_versions().unwrap();
+        let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+        config.resumption = Resumption::disabled();
+        Arc::new(config).into()
     }
 
     /// Of the machines that have missed each rotation, those that believe no edge. An earlier release
@@ -243,7 +266,8 @@ mod tests {
         let tls = || Tls::new(&folder.credentials(0).unwrap(), EdgeId(0), 0).unwrap();
         let mut machines = Vec::new();
         for number in 0..rotations {
-            machines.push(tls());
+            machines
+                .push([tls().dial_unnamed, earlier_dialler(&folder.credentials(0).unwrap().ca)]);
             folder.switch_authority(&folder.begin_rotation(Rotation::Authority).unwrap()).unwrap();
             if number < keyless {
                 fs::remove_file(root.path().join(FORMER_CA_KEYS)).unwrap();
@@ -254,10 +278,16 @@ mod tests {
             write_public(&folder.ca_path(), &folder.authority().unwrap().root()).unwrap();
         }
         let (present, proof, mut untold) = (tls(), folder.endorse(b"it").unwrap(), Vec::new());
-        for (number, old) in machines.iter().enumerate() {
-            if !believes(old, &present, &proof).await {
+        for (number, [updated, earlier]) in machines.iter().enumerate() {
+            if !believes(updated, &present, &proof).await
+                || !believes(earlier, &present, &proof).await
+            {
                 untold.push(number);
             }
+        }
+        // No edge of the cluster is ever shown a chain that it cannot verify.
+        for _ in 0..20 {
+            assert!(shakes_hands(&present.dial_links, &present, &proof).await);
         }
         untold
     }
@@ -266,6 +296,14 @@ mod tests {
     async fn a_machine_believes_an_edge_however_many_authorities_it_has_missed() {
         for (keyless, rotations) in [(0, 110), (5, 7), (5, 20), (5, 110)] {
             assert_eq!(untold(keyless, rotations).await, [0; 0], "{keyless} of {rotations}");
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_machine_that_missed_seven_authorities_of_an_earlier_release_believes_no_edge() {
+        for (keyless, rotations) in [(6, 6), (6, 7), (6, 20), (7, 8), (9, 70)] {
+            let beyond_reach = Vec::from_iter(0..keyless - 6);
+            assert_eq!(untold(keyless, rotations).await, beyond_reach, "{keyless} of {rotations}");
         }
     }
 }
