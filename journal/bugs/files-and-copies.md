@@ -11,14 +11,14 @@
 | An undo is lost, or a repetition taken for one | Fixed | `undo-with-a-read-only-profile-is-lost`, `undone-file-returns-with-a-retired-edge`, `repeated-apply-after-a-restore-undoes-a-revocation` |
 | A snapshot with its witness loses safe edits | Fixed | `machine-restored-with-its-witness-loses-a-safe-write`, `starts.rs` |
 | A new disk beside old machines strands adds | An operator can hand them over | `new-disk-beside-old-machines-strands-saved-adds` |
-| Old machines serve on after new CAs | Fixed, unless `c662031f` made six of them | `old-machines-serve-on-after-a-restore-and-eight-cas`, `edge/src/cluster/rotation.rs` |
+| Old machines serve on after new CAs | Fixed. Forced if `c662031f` made seven of them | `old-machines-serve-on-after-a-restore-and-eight-cas`, `edge/src/cluster/rotation.rs` |
 | An earlier exporter takes new writes | Fixed | `earlier-exporter-takes-the-writes-after-a-restore` |
 | `status` is silent about a retired edge that cannot link | Fixed | `status-is-silent-about-a-retired-edge-that-cannot-link` |
 | A killed restore cannot be run again | Fixed | `killed-restore-cannot-be-run-again` |
 | A repeated `replace` keeps lost keys | Fixed while the wiped edge has its witness | `repeated-replace-keeps-a-lost-machines-keys` |
 | An edge's write to a set misses a batch that it carries | Fixed | `protocol/tests/device/sets.rs` |
 | A log's lost end passes for sound | Fixed for edges. Open for a phone whose power fails too | `lost-end-of-a-log-is-served-as-whole`, `store/tests/store/old_parts.rs` |
-| Two restores are ordered by the clock | Open | `restores-that-share-no-file-are-ordered-by-the-clock` |
+| Two restores are ordered by the clock | Fixed | `restores-that-share-no-file-are-ordered-by-the-clock`, `machine-of-an-unrelated-restore-stops-the-live-edges` |
 
 ## Blind writes to a set
 
@@ -72,6 +72,8 @@ A process that only serves phones costs nothing. One that edits adds a run to th
 - **Old CAs.** We expected one finished rotation to be enough to hide a restore, as the known issues said. An earlier fix had ended that. What remained was a verifier's limit of six introductions. The folder now keeps former CAs' keys, and each distant one introduces the present CA directly. A thief of the folder has the present key anyway.
 - **Over sixty CAs.** A handshake holds about sixty introductions, and each former CA needs one that it has signed. The others now lie in each edge's `key.pem`, and a handshake shows 32 of them, from a random place. An old machine dials until it meets its own.
   One lasting key that every CA vouches for would need no list, but its thief could stop any edge for ever. Nor can the edge pick the right one: a dialler of `c662031f` names no CA.
+- **Exactly six CAs of `c662031f`.** Their introductions fill a verifier's chain, so a seventh CA is out of reach. The sixth's key is kept, and signs a second certificate for each edge's key. The cluster's own edges cannot verify that one, and to have the present CA introduce the sixth would trust a key that was rotated out.
+  So diallers now name their CA, and one that names none is shown either chain at random. Only a cluster with that history has the second chain.
 - **What old machines fold.** A book has totals and marks, and cannot say how much of a total a phone has also delivered to the restored cluster. A pair that folds without its third keeper logs 16 MB of batches anyway, so `rescue` now reads those. The log has no edits, so it takes only devices' batches, which never have any.
 
 ## An edge's write to a set
@@ -97,12 +99,22 @@ A phone's spare file is the second option. To sync it would take a write from ab
 
 ## Two restores that share no file
 
-An independent check proposed that each restore name those which it supersedes, and that unrelated ones stay unordered. We worked that out, and did not build it. Unrelated restores nearly always have right clocks, and each way of leaving them unordered makes that case worse:
+We first kept the clock's order, and argued that every other is worse. An independent check showed the row that we had missed, which is the last:
 
 | When two meet | With right clocks | With a wrong one |
 |---|---|---|
-| **The higher number wins** | The old machine stops | The live edges stop, with their disks whole |
-| Both serve | The old machines fold phones' writes, which are lost with them, and answer from old disks | The same |
-| Both stop | Any forgotten machine stops the live edges | Both stop, with their disks whole |
+| The higher number wins | The old machine stops | The live edges stop, and the old one folds writes that will be lost |
+| Both serve | The old machines fold phones' writes, and answer from old disks | The same |
+| Both stop | Any forgotten machine stops the live edges | Both stop |
+| **Both take writes, but fold nothing and are not current** | A forgotten machine costs time until an operator acts | The same |
 
-An edge that stops now names this cause too, where it told the operator only to move its data away. The case also plays the cure for phones that have met the higher number.
+Each restore names those that it undoes, and the charter has the set of those that were met. So the hold spreads and lasts with no path of its own.
+
+| Not chosen | Why |
+|---|---|
+| End the hold when the rival has been silent for a while | A partition looks the same as an operator's switch. |
+| Name only the greatest undone number | That orders an unknown restore below it by the clock again. |
+| Let a majority of one restore's edges decide | The abandoned restore may be the one whose machines all run. |
+| Have a phone tell one restore of the other | A hostile phone could then hold up the cluster. |
+
+A phone follows whichever unrelated restore answers, and resets. With right clocks that is worse than before: it used to refuse the earlier. But to refuse either is the guess, and a phone that has met neither has always trusted both.

@@ -100,6 +100,7 @@ fn own_trouble(status: &EdgeStatus) -> Option<String> {
         layout_version: _,
         clock_s: _,
         agreed_date: _,
+        rival_restores: _,
         // In the notes of `verdict`.
         file_unapplied: _,
         lacks_date: _,
@@ -201,7 +202,9 @@ impl ClusterStatus {
             ));
         }
         let statuses = || self.statuses();
-        let text = if self.edges.iter().any(|edge| edge.status.is_none()) {
+        let text = if let Some(trouble) = findings::rival_restores(self) {
+            return Some(trouble);
+        } else if self.edges.iter().any(|edge| edge.status.is_none()) {
             "not every edge answers; start those that are down"
         } else if self.edges.iter().any(|edge| edge.trouble.is_some()) {
             "not every edge is well; see their logs, or wait if they have only just started"

@@ -47,6 +47,15 @@ fn turned_away(survey: &ClusterStatus) -> Option<String> {
     ))
 }
 
+/// Only an operator knows which of two unrelated restores is the later.
+pub(super) fn rival_restores(survey: &ClusterStatus) -> Option<String> {
+    survey.statuses().any(|it| !it.rival_restores.is_empty()).then(|| {
+        "machines of two restores have met, and neither restore knew of the other, so nothing is \
+         folded or current; run `driftwood cluster finish-restore` with the folder of the one to keep"
+            .into()
+    })
+}
+
 /// Edges that answer the survey, but not each other.
 fn split(survey: &ClusterStatus) -> Option<String> {
     let running = BTreeSet::from_iter(survey.statuses().map(|it| it.edge));

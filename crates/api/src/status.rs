@@ -82,6 +82,9 @@ pub struct EdgeStatus {
     /// Retired edges that have just asked it for a link, without a present certificate.
     #[serde(default)]
     pub turned_away: Vec<u16>,
+    /// Other restores whose machines have met this cluster. While there is one, nothing is folded or current.
+    #[serde(default)]
+    pub rival_restores: Vec<u64>,
     /// The ledgers that it keeps.
     pub ledgers: Vec<LedgerStatus>,
     /// Silent edges that may have what some device was shown. The device is not reset until they answer.

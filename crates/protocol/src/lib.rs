@@ -34,8 +34,8 @@ pub use batch::{Mark, Update, WriterId};
 pub use cell::Cell;
 pub use charter::{
     Charter, Coordinator, CoordinatorError, Election, Endorsement, Endorsements, Goal, Issuer,
-    Issuers, Keys, LedgerCopy, MemberRecord, Newcomer, Progress, Proposal, Revocations, Roster,
-    Seals, Secrets, Settings, Testimony, Versions, Webhook, Webhooks,
+    Issuers, Keys, LedgerCopy, MemberRecord, Newcomer, Progress, Proposal, Restores, Revocations,
+    Roster, Seals, Secrets, Settings, Testimony, Versions, Webhook, Webhooks, undoes,
 };
 pub use check::{Check, Claims, Epoch, Ticket, Verdict};
 pub use edge::{

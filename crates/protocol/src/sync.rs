@@ -99,8 +99,10 @@ pub struct SyncReply {
     pub homes: Vec<Home>,
     /// The cluster's sealed ledgers. Devices write elsewhere, and hand over again what they hold.
     pub sealed: Vec<LedgerId>,
-    /// Rises whenever the whole cluster is restored from a backup.
+    /// Changes whenever the whole cluster is restored from a backup.
     pub restoration: u64,
+    /// The restores that this one [undoes](crate::undoes).
+    pub undone_restorations: Vec<u64>,
     /// Changes whenever the cluster may have lost a disk.
     pub epoch: Epoch,
     /// The answer to the request's check, unless the edge is catching up.

@@ -132,15 +132,19 @@ impl Change {
     /// could not link with those that still run on their own disks.
     fn check_restore_was_used(&mut self, edges: &[EdgeId]) -> Result<()> {
         let mut answers = self.post(&Charter::default(), edges.iter().copied(), |it| it)?;
-        answers
-            .retain(|(_, it)| it.is_caught_up && it.charter.restoration < self.charter.restoration);
+        answers.retain(|(_, it)| {
+            it.is_caught_up && it.charter.restoration != self.charter.restoration
+        });
         let earlier = Vec::from_iter(answers.iter().map(|&(edge, _)| edge));
         if earlier.is_empty() {
             return Ok(());
         }
         ensure!(
-            earlier.len() == edges.len(),
-            "cluster.toml names a restore, but the data of {} is from before it, and the other edges \
+            earlier.len() == edges.len()
+                && answers
+                    .iter()
+                    .all(|it| it.1.charter.restoration == answers[0].1.charter.restoration),
+            "cluster.toml names a restore, but the data of {} is not from it, and the other edges \
              do not say. If no edge has run on the restored folders, delete the line `restoration` \
              from it. Otherwise start every edge on its restored folder",
             listed("edge", &earlier)
@@ -190,7 +194,7 @@ impl Change {
         let heard = Mutex::new(self.charter.clone());
         let answers = self.post(charter, edges, |testimony| {
             let mut heard = heard.lock().unwrap_or_else(PoisonError::into_inner);
-            let is_current = testimony.charter.restoration >= heard.restoration;
+            let is_current = follows(&testimony.charter, &heard);
             is_current.then(|| heard.merge(&testimony.charter))
         })?;
         self.learn(&heard.into_inner().unwrap_or_else(PoisonError::into_inner))?;
@@ -206,6 +210,7 @@ impl Change {
     ) -> Result<Vec<Testimony>> {
         let answers = self.post(charter, edges, |testimony| testimony)?;
         let mut answers = Vec::from_iter(answers.into_iter().map(|(_, testimony)| testimony));
+        answers.retain(|it| follows(&it.charter, &self.charter));
         // An edge on a disk from before the last restore knows what that was meant to undo.
         let restorations = answers.iter().map(|it| it.charter.restoration);
         let restoration = restorations.fold(self.charter.restoration, u64::max);
@@ -491,6 +496,12 @@ impl Change {
     fn path(&self, name: impl AsRef<Path>) -> PathBuf {
         self.folder.path().join(name)
     }
+}
+
+/// Whether `later` is of the restore of `known`, or of one that has undone it. A higher number alone may be a rival's.
+fn follows(later: &Charter, known: &Charter) -> bool {
+    later.restoration == known.restoration
+        || later.restoration > known.restoration && later.undoes(known.restoration)
 }
 
 /// How an edge's keys differ from the folder's, if that is why it gave `error`.

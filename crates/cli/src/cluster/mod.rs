@@ -4,6 +4,7 @@ mod address;
 mod auth;
 pub mod change;
 mod date;
+mod finish_restore;
 mod grow;
 mod init;
 mod processes;
@@ -63,6 +64,8 @@ pub enum Command {
     Found(waiting::FoundOptions),
     /// Let the cluster's date catch up, after days in which no edge ran.
     ConfirmDate(date::Options),
+    /// After `restore --all`, give up every machine that is not of this restore.
+    FinishRestore(change::Options),
 }
 
 impl Command {
@@ -77,6 +80,7 @@ impl Command {
             Self::Restart(options) => restart::run(&options),
             Self::StopWaiting(options) => waiting::stop(&options),
             Self::ConfirmDate(options) => date::confirm(&options),
+            Self::FinishRestore(options) => finish_restore::run(&options),
             Self::Found(options) => waiting::found(&options),
         }
     }

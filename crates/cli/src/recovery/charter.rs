@@ -2,17 +2,17 @@
 //!
 //! Invariant: its layout has every ledger of the backup.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeSet, fs, path::Path};
 
 use anyhow::{Result, ensure};
 use driftwood_client::api::files::write_public;
 use driftwood_edge::cluster::{ClusterFolder, Rotation};
 use driftwood_lattice::Lattice;
-use driftwood_protocol::{Charter, EdgeId};
+use driftwood_protocol::{Charter, EdgeId, Restores};
 
 use super::manifest::{Manifest, now_ms};
 
-/// In a backup: the number of the last restore that was made from it.
+/// In a backup: the numbers of the restores that were made from it, and of those that they undid.
 const RESTORATION_FILE: &str = "last-restoration";
 /// From one restore's number to the next, if the clock is behind. Token keys and the charter's
 /// revision count on from that number, and need the room.
@@ -23,9 +23,9 @@ const STEP_MS: u64 = 3_600_000;
 /// The folder's layout is the later one as a rule. But if a restore lies between the two, neither
 /// follows from the other, and the folder's may lack a ledger of the backup.
 pub fn seating(folder: &ClusterFolder, manifest: &Manifest) -> Charter {
-    let Charter { layout, roster, restoration, .. } = folder.file().charter();
+    let Charter { layout, roster, restoration, restores, .. } = folder.file().charter();
     let backed_up = Charter { restoration: manifest.restoration, ..manifest.layout.clone().into() };
-    let joined = backed_up.joined(&Charter { roster, restoration, ..layout.into() });
+    let joined = backed_up.joined(&Charter { roster, restoration, restores, ..layout.into() });
     if joined.layout.ledgers().len() < manifest.layout.ledgers().len() { backed_up } else { joined }
 }
 
@@ -36,11 +36,11 @@ pub fn restored_charter(
     snapshots: &Charter,
 ) -> Charter {
     let mut charter = Charter { restoration: manifest.restoration, ..snapshots.clone() };
-    let Charter { layout, roster, election, started, restoration, .. } =
+    let Charter { layout, roster, election, started, restoration, restores, .. } =
         charter.joined(&seating(folder, manifest));
     charter.amend(&keys_of(folder));
     charter.keys.expelled.retain(|&edge| layout.is_retired(edge));
-    Charter { layout, roster, election, started, restoration, ..charter }
+    Charter { layout, roster, election, started, restoration, restores, ..charter }
 }
 
 /// The keys that the folder has, and those that it had when the backup was taken. This folder may be
@@ -57,14 +57,26 @@ fn keys_of(folder: &ClusterFolder) -> Charter {
     Charter { keys, secrets, issuers, settings, endorsements, ..Charter::default() }
 }
 
-/// A number above that of every restore which the folder or the backup has heard of. The clock
-/// orders only those that share neither.
-pub fn next_restoration(folder: &ClusterFolder, manifest: &Manifest, backup: &Path) -> u64 {
-    let path = backup.join(RESTORATION_FILE);
-    let noted = fs::read_to_string(&path).ok().and_then(|it| it.trim().parse().ok());
-    let last = manifest.restoration.max(noted.max(folder.file().restoration).unwrap_or(0));
+/// Every restore that the folder, the backup or its `snapshots` have heard of.
+pub fn known_restores(
+    folder: &ClusterFolder,
+    manifest: &Manifest,
+    backup: &Path,
+    snapshots: &Restores,
+) -> BTreeSet<u64> {
+    let noted = fs::read_to_string(backup.join(RESTORATION_FILE)).unwrap_or_default();
+    let mut known = BTreeSet::from_iter(noted.lines().filter_map(|it| it.trim().parse().ok()));
+    known.extend([manifest.restoration, folder.file().restoration.unwrap_or(0)]);
+    known.extend(folder.file().undone.iter().chain(&snapshots.undone).chain(&snapshots.met));
+    known
+}
+
+/// A number above all that are `undone`. The clock keeps it apart from those of unknown restores.
+fn next_restoration(undone: &BTreeSet<u64>, backup: &Path) -> u64 {
+    let last = undone.last().copied().unwrap_or(0);
     let next = Some(now_ms()).filter(|&now| now > last).unwrap_or(last.saturating_add(STEP_MS));
-    if let Err(error) = write_public(&path, &format!("{next}\n")) {
+    let lines = String::from_iter(undone.iter().chain([&next]).map(|it| format!("{it}\n")));
+    if let Err(error) = write_public(&backup.join(RESTORATION_FILE), &lines) {
         eprintln!(
             "The backup cannot note this restore ({error}). Use this folder for any later one."
         );
@@ -78,9 +90,11 @@ pub fn next_restoration(folder: &ClusterFolder, manifest: &Manifest, backup: &Pa
 pub fn begin_anew(
     folder: &mut ClusterFolder,
     charter: &mut Charter,
-    restoration: u64,
+    undone: BTreeSet<u64>,
+    backup: &Path,
     may_replace: bool,
 ) -> Result<bool> {
+    let restoration = next_restoration(&undone, backup);
     let mut lacking = vec![
         (Rotation::TokenKey, "token key"),
         (Rotation::SealKey, "seal key"),
@@ -97,6 +111,7 @@ pub fn begin_anew(
     // Nothing that follows goes into cluster.toml yet: the old cluster may live on.
     folder.go_back_to(charter)?;
     charter.restoration = restoration;
+    charter.restores = Restores { undone, ..Restores::default() };
     renew_keys(folder, charter, &Vec::from_iter(lacking.iter().map(|&(rotation, _)| rotation)))
 }
 

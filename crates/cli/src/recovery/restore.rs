@@ -16,7 +16,7 @@ use serde_json::json;
 use super::{
     Site,
     charter::{
-        begin_anew, for_data_folders, known_keys, next_restoration, restored_charter, seating,
+        begin_anew, for_data_folders, known_keys, known_restores, restored_charter, seating,
     },
     manifest::Manifest,
     scratch::{Scratch, check_is_free, finish_publishing},
@@ -143,8 +143,8 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         None => {
             let mut since = restored_charter(&folder, &manifest, &vetted);
             let has_new_keys = *all && {
-                let restoration = next_restoration(&folder, &manifest, backup);
-                begin_anew(&mut folder, &mut since, restoration, *new_keys)?
+                let undone = known_restores(&folder, &manifest, backup, &vetted.restores);
+                begin_anew(&mut folder, &mut since, undone, backup, *new_keys)?
             };
             let charter =
                 if *all { for_data_folders(&folder, since.clone())? } else { since.clone() };

@@ -5,7 +5,8 @@
 use std::{collections::BTreeSet, io};
 
 use driftwood_protocol::{
-    Charter, EdgeId, Endorsements, Issuers, Keys, Layout, LedgerId, MemberRecord, Secrets, Settings,
+    Charter, EdgeId, Endorsements, Issuers, Keys, Layout, LedgerId, MemberRecord, Restores,
+    Secrets, Settings,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,9 @@ pub struct ClusterFile {
     /// Names the last restore of the whole cluster, so that a new disk is not taken for one before it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restoration: Option<u64>,
+    /// The restores that it undoes.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub undone: BTreeSet<u64>,
     /// The keys and certificates that are good. Those for tokens are Ed25519, in URL-safe base64.
     pub keys: Keys,
     /// The fingerprints of the seal keys and the CA that are good, once either has been rotated.
@@ -56,11 +60,13 @@ impl ClusterFile {
         let member = |(seat, at): (_, &Addresses)| (seat, at.member(self.tenure(seat)));
         let roster = (0..).map(EdgeId).zip(&self.edges).map(member).collect();
         let restoration = self.restoration.unwrap_or(0);
+        let undone = self.undone.iter().copied().filter(|_| restoration > 0).collect();
         let (keys, secrets) = (self.keys.clone(), self.secrets.clone());
         let (issuers, endorsements) = (self.issuers.clone(), self.endorsements.clone());
         Charter {
             roster,
             restoration,
+            restores: Restores { undone, ..Restores::default() },
             keys,
             secrets,
             issuers,
@@ -92,6 +98,7 @@ impl ClusterFile {
             keys,
             secrets,
             restoration,
+            restores,
             issuers,
             endorsements,
             settings,
@@ -106,6 +113,7 @@ impl ClusterFile {
             tenures: tenures.filter(|&(_, tenure)| tenure > 0).collect(),
             sealed: seals.ledgers().chain(sealed.copied()).collect(),
             restoration: (restoration > 0).then_some(restoration),
+            undone: restores.undone,
             keys,
             secrets,
             issuers,

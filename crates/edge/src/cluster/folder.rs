@@ -102,6 +102,7 @@ impl ClusterFolder {
             ledgers: layout,
             sealed: Default::default(),
             restoration: None,
+            undone: Default::default(),
             tenures: Vec::new(),
             edges,
         };

@@ -159,6 +159,9 @@ impl Driver {
             let sync_arrivals = self.take_requests();
             self.shell.found_if_allowed(&mut self.edge);
             self.shell.tell_date(&mut self.edge);
+            for rival in self.shell.outbox.directory().rival_restores() {
+                self.edge.note_rival_restore(rival, self.shell.now(), &mut self.shell.disk);
+            }
             // The flush may take the edge to have caught up, with writes whose commit then fails.
             let so_far = self.edge.outage().clone();
             let outputs = self.edge.flush(self.shell.now(), &mut self.shell.disk);

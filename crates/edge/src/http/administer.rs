@@ -1,9 +1,6 @@
 //! Routes that change the cluster. The `driftwood cluster` commands speak them.
 
-use std::{
-    cmp::Ordering,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use axum::{
     Extension, Json,
@@ -233,15 +230,17 @@ impl Service {
 /// Parts that come without a layout or a restore, as a new SQL file does, are for whichever is in force.
 fn check_restoration(posted: &Charter, known: &Charter) -> Result<(), Failure> {
     let is_parts = posted.restoration == 0 && posted.layout.edge_count() == 0;
-    match posted.restoration.cmp(&known.restoration) {
-        Ordering::Less if !is_parts => Err(Failure::invalid(
+    if is_parts || posted.restoration == known.restoration {
+        Ok(())
+    } else if known.undoes(posted.restoration) && !posted.undoes(known.restoration) {
+        Err(Failure::invalid(
             "this change is from before the cluster was restored; run the command again",
-        )),
-        Ordering::Greater => Err(Failure::new(
+        ))
+    } else {
+        Err(Failure::new(
             ErrorCode::Conflict,
-            "this edge is from before the restore that the change names",
-        )),
-        _ => Ok(()),
+            "this edge is not of the restore that the change names",
+        ))
     }
 }
 

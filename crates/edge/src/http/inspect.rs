@@ -174,6 +174,7 @@ impl Service {
             application: self.version().id().to_string(),
             rivals: self.charter.borrow().versions.rivals().map(|id| id.to_string()).collect(),
             large_joins: core.large_joins.iter().map(ToString::to_string).collect(),
+            rival_restores: self.charter.borrow().restores.rivals().collect(),
             turned_away: self.links.directory.turned_away(),
             file_unapplied: !self.charter.borrow().versions.has(self.file_digest),
             run: self.run,

@@ -88,7 +88,7 @@ async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Soc
     let mut stream = acceptor.accept(links.socket(network::stream(stream)?)).await?;
     let (seat, member, restore) = links.hello.exchange(&links.directory, &mut stream).await?;
     let generation = tls::generation(stream.get_ref().1);
-    let peer = Peer { seat, tenure: member.tenure, generation, restore };
+    let peer = Peer { seat, tenure: member.tenure, generation };
     let Some(certificate) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first) else {
         // Its certificate may be of an earlier CA. What it claims is answered, and changes nothing here.
         let own = links.directory.own_restore();
@@ -103,7 +103,7 @@ async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Soc
     let is_proven = tls::vouches_for(certificate, seat, member.tenure);
     require(is_proven, "its certificate is for another seat")?;
     require(seat != links.hello.seat, "it has this edge's own seat")?;
-    links.directory.check_restore(peer)?;
+    links.directory.check_restore(peer, &restore)?;
     if links.directory.check(peer).is_ok() {
         links.directory.note(seat, &member);
     }

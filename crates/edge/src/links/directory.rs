@@ -4,7 +4,7 @@
 //! tell it more. So whoever dials also introduces itself, with its tenure and its address.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{
         Arc, Mutex, PoisonError,
@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use driftwood_protocol::{Charter, EdgeId, MemberRecord, Refusal, Roster};
+use driftwood_protocol::{Charter, EdgeId, MemberRecord, Refusal, Roster, undoes};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -30,6 +30,8 @@ pub(crate) struct Directory {
     introduced: Mutex<Roster>,
     /// When each retired edge was last refused a link.
     turned_away: Mutex<BTreeMap<EdgeId, Instant>>,
+    /// The restores that it has met, and that are not ordered against its own.
+    rival_restores: Mutex<BTreeSet<u64>>,
     was_replaced: AtomicBool,
     was_dismissed: AtomicBool,
     was_outlived: AtomicBool,
@@ -43,16 +45,16 @@ pub(super) struct Peer {
     pub seat: EdgeId,
     pub tenure: u64,
     pub generation: u32,
-    pub restore: Restore,
 }
 
 /// The last restore of the cluster, as one edge knows it.
-#[derive(Clone, Copy)]
 pub(super) struct Restore {
     /// The charter's `restoration`.
     pub number: u64,
     /// Whether the edge has data of that restore, and not only a file that names it.
     pub has_data: bool,
+    /// The restores that it undoes.
+    pub undone: Vec<u64>,
 }
 
 impl Directory {
@@ -68,6 +70,7 @@ impl Directory {
             charter,
             introduced: Mutex::default(),
             turned_away: Mutex::default(),
+            rival_restores: Mutex::default(),
             was_replaced: false.into(),
             was_dismissed: false.into(),
             was_outlived: false.into(),
@@ -95,8 +98,8 @@ impl Directory {
     }
 
     pub(super) fn own_restore(&self) -> Restore {
-        let number = self.charter.borrow().restoration;
-        Restore { number, has_data: self.has_restored_data.load(Relaxed) }
+        let (charter, has_data) = (self.charter.borrow(), self.has_restored_data.load(Relaxed));
+        Restore { number: charter.restoration, has_data, undone: charter.restores.named() }
     }
 
     /// Notes the core's [word](driftwood_protocol::Edge::has_restored_data), for later greetings.
@@ -105,19 +108,33 @@ impl Directory {
     }
 
     /// Fails if a restore lies between this edge and `peer`, whose seats and tenures then mean nothing
-    /// to each other. Stops this edge if it is the earlier one, unless `peer` may be a thief.
-    pub(super) fn check_restore(&self, peer: Peer) -> io::Result<()> {
-        let (own, theirs) = (self.own_restore(), peer.restore);
-        if theirs.number > own.number && theirs.has_data && self.check(peer).is_ok() {
-            self.was_outlived.store(true, Relaxed);
-            self.stopping.cancel();
+    /// to each other. Stops this edge if its own is undone, unless `peer` may be a thief.
+    pub(super) fn check_restore(&self, peer: Peer, theirs: &Restore) -> io::Result<()> {
+        let own = self.own_restore();
+        if theirs.number == own.number {
+            return Ok(());
         }
-        require(theirs.number <= own.number, "it names a later restore of the cluster")?;
-        require(
-            theirs.number == own.number,
+        let is_believed = theirs.has_data && self.check(peer).is_ok();
+        let reason = if undoes(theirs.number, &theirs.undone, own.number) {
+            if is_believed {
+                self.was_outlived.store(true, Relaxed);
+                self.stopping.cancel();
+            }
+            "it names a later restore of the cluster"
+        } else if undoes(own.number, &own.undone, theirs.number) {
             "it is from before the restore that this edge names. If no edge runs on that restore, \
-             restart this one, on its data, with the cluster.toml of an edge that serves",
-        )
+             restart this one, on its data, with the cluster.toml of an edge that serves"
+        } else {
+            let mut rivals = self.rival_restores.lock().unwrap_or_else(PoisonError::into_inner);
+            rivals.extend(is_believed.then_some(theirs.number));
+            "it names another restore of the cluster, and neither knew of the other"
+        };
+        require(false, reason)
+    }
+
+    /// For the [core](driftwood_protocol::Edge::note_rival_restore), which loses them if a commit fails.
+    pub fn rival_restores(&self) -> BTreeSet<u64> {
+        self.rival_restores.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Fails if a link with `peer` must not go on.

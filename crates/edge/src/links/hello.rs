@@ -36,6 +36,7 @@ impl Hello {
             address: directory.own.peer.clone(),
             restoration: Some(restore.number),
             has_restored_data: restore.has_data,
+            undone_restorations: restore.undone,
         };
         let ours = ours.encode_to_vec();
         let length = u16::try_from(ours.len()).map_err(io::Error::other)?;
@@ -46,14 +47,21 @@ impl Hello {
         require(version == PROTOCOL_VERSION, "it runs another version of Driftwood")?;
         let mut theirs = vec![0; stream.read_u16().await?.into()];
         stream.read_exact(&mut theirs).await?;
-        let Greeting { cluster, seat, tenure, address, restoration, has_restored_data } =
-            Greeting::decode(&*theirs).map_err(io::Error::other)?;
+        let Greeting {
+            cluster,
+            seat,
+            tenure,
+            address,
+            restoration,
+            has_restored_data,
+            undone_restorations,
+        } = Greeting::decode(&*theirs).map_err(io::Error::other)?;
         require(cluster == self.cluster, "it belongs to another cluster")?;
         let seat = EdgeId(seat.try_into().map_err(io::Error::other)?);
         // An earlier release names none, so no restore could fence it off.
         let too_old = "it runs a release of Driftwood from before c662031f; update it";
         let number = restoration.ok_or_else(|| io::Error::other(too_old))?;
-        let restore = Restore { number, has_data: has_restored_data };
+        let restore = Restore { number, has_data: has_restored_data, undone: undone_restorations };
         Ok((seat, MemberRecord { tenure, peer: address, ..MemberRecord::default() }, restore))
     }
 }

@@ -79,8 +79,8 @@ impl Links {
     ) -> io::Result<Peer> {
         let (.., restore) = self.hello.exchange(&self.directory, stream).await?;
         let generation = tls::generation(stream.get_ref().1);
-        let peer = Peer { seat, tenure: member.tenure, generation, restore };
-        self.directory.check_restore(peer).map(|()| peer)
+        let peer = Peer { seat, tenure: member.tenure, generation };
+        self.directory.check_restore(peer, &restore).map(|()| peer)
     }
 
     fn socket(&self, stream: Box<dyn Stream>) -> Socket {

@@ -71,8 +71,7 @@ pub enum ServeError {
         "this edge is from before the cluster was restored. If its seat is still this machine's, move \
          its data away, give it the present cluster.toml and its keys, and start it on an empty \
          folder. `driftwood rescue` hands over the adds that only this data has. But if no edge has run on the restored folders, and this data is the one to keep, \
-         delete the line `restoration` from every cluster.toml instead. And if this data is from the \
-         later of two restores, a wrong clock has ordered them: keep it, and switch off the other's machines"
+         delete the line `restoration` from every cluster.toml instead"
     )]
     Outlived,
     /// Nothing is wrong: an administrator has had it stop, for its supervisor to start it again.

@@ -268,6 +268,7 @@ async fn keep_file_current(folder: ClusterFolder, mut charters: watch::Receiver<
         let before = std::mem::replace(&mut known, charter.clone());
         if (&before.layout, &before.roster, before.restoration)
             != (&charter.layout, &charter.roster, charter.restoration)
+            || before.restores.undone != charter.restores.undone
             || (&before.keys, &before.secrets, &before.issuers, &before.endorsements)
                 != (&charter.keys, &charter.secrets, &charter.issuers, &charter.endorsements)
         {

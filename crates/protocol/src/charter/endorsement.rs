@@ -66,7 +66,8 @@ impl Charter {
     pub fn unguarded_parts(&self) -> Self {
         let (versions, seals) = (self.versions.clone(), self.seals.clone());
         let (revoked, restoration) = (self.revoked.clone(), self.restoration);
-        let mut parts = Self { versions, seals, revoked, restoration, ..Self::default() };
+        let restores = self.restores.clone();
+        let mut parts = Self { versions, seals, revoked, restoration, restores, ..Self::default() };
         parts.set_trust(Trust::default(), self);
         parts
     }

@@ -13,6 +13,7 @@ mod election;
 mod endorsement;
 mod issuers;
 mod restoration;
+mod restores;
 mod roster;
 mod seals;
 mod settings;
@@ -29,6 +30,7 @@ pub use election::Election;
 pub(crate) use election::{Count, Vote};
 pub use endorsement::{Endorsement, Endorsements};
 pub use issuers::{Issuer, Issuers};
+pub use restores::{Restores, undoes};
 pub use roster::{MemberRecord, Roster};
 pub use seals::Seals;
 use serde::{Deserialize, Serialize};
@@ -50,6 +52,8 @@ const ISSUERS: &[u8] = b"issuers";
 const SETTINGS: &[u8] = b"settings";
 /// The record of the webhooks. It is absent until one is added.
 const WEBHOOKS: &[u8] = b"webhooks";
+/// The record of the other restores. It is absent until one is known.
+const RESTORES: &[u8] = b"restores";
 /// The record of the date. It is absent unless some SQL file has had a use for one.
 const DATE: &[u8] = b"date";
 
@@ -71,8 +75,11 @@ pub struct Charter {
     pub keys: Keys,
     /// The subjects whose tokens are refused.
     pub revoked: Revocations,
-    /// Rises whenever the whole cluster is restored from a backup.
+    /// Names the last restore of the whole cluster, and is above the numbers of those that it knew of.
     pub restoration: u64,
+    /// How that restore stands to others.
+    #[serde(skip_serializing_if = "Restores::is_empty")]
+    pub restores: Restores,
     /// The seal keys and the CA that are good.
     pub secrets: Secrets,
     /// For each seat that was replaced, the latest machine that is known to have run in it.
@@ -120,6 +127,8 @@ impl Charter {
             keys,
             revoked,
             restoration,
+            restores: stored::load(&Space::Charter.key(&[RESTORES]), "charter", disk)?
+                .unwrap_or_default(),
             secrets,
             started,
             endorsements,
@@ -139,6 +148,7 @@ impl Charter {
             keys,
             revoked,
             restoration,
+            restores,
             secrets,
             started,
             endorsements,
@@ -161,6 +171,10 @@ impl Charter {
         }
         if !settings.is_empty() {
             disk.put(&Space::Charter.key(&[SETTINGS]), &stored::encode(settings));
+        }
+        match restores.is_empty() {
+            true => disk.delete(&Space::Charter.key(&[RESTORES])),
+            false => disk.put(&Space::Charter.key(&[RESTORES]), &stored::encode(restores)),
         }
         if !webhooks.is_empty() {
             disk.put(&Space::Charter.key(&[WEBHOOKS]), &stored::encode(webhooks));
@@ -195,6 +209,7 @@ impl Charter {
             | self.started.merge(&parts.started)
             | self.endorsements.merge(&parts.endorsements)
             | self.issuers.merge(&parts.issuers)
+            | self.restores.merge(&parts.restores)
             | self.settings.merge(&parts.settings)
             | self.webhooks.merge(&parts.webhooks)
             | self.revoked.merge(&parts.revoked)

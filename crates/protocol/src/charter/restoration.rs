@@ -28,6 +28,11 @@ impl Lattice for Charter {
 }
 
 impl Charter {
+    /// Whether its restore undoes the one with this number.
+    pub fn undoes(&self, restoration: u64) -> bool {
+        super::undoes(self.restoration, &self.restores.undone, restoration)
+    }
+
     /// The parts that no restore undoes. A readmission is undone, or it could outrank a later revocation.
     pub fn lasting(&self) -> Self {
         Self { revoked: self.revoked.refusals(), ..self.lasting_trust() }

@@ -188,7 +188,7 @@ impl Device {
         let known = self.holder().calendar().agreed;
         self.clock.last_told = reply.agreed_date;
         let Some(told) = reply.agreed_date else { return };
-        if Some(told) < known || Some(reply.restoration) < self.record.restoration {
+        if Some(told) < known || self.is_undone(disk, reply) {
             return;
         }
         // The reply may have waited for days, while the device slept. But it is no older than its request.

@@ -21,7 +21,7 @@ use crate::{
     Check, Epoch, OpenError, Storage, SyncReply,
     download::{Subscriptions, set_lengths},
     storage::{Space, require},
-    stored,
+    stored, undoes,
 };
 
 /// What the device remembers of losses. It changes seldom, so it is stored apart from the record.
@@ -81,26 +81,48 @@ impl Device {
         self.losses.is_resetting()
     }
 
+    /// Whether `reply` is of a restore that the device knows to be undone. Of two that know nothing of each
+    /// other it cannot tell which is the later, so it follows the one that answers.
+    pub(super) fn is_undone(&self, disk: &mut dyn Storage, reply: &SyncReply) -> bool {
+        let theirs = reply.restoration;
+        self.record.restoration.is_some_and(|own| {
+            own != theirs
+                && undoes(own, &undone_restorations(disk), theirs)
+                && !undoes(theirs, &reply.undone_restorations, own)
+        })
+    }
+
     /// Says whether `reply` tells of a seal or a restore that concerns the device, and is news to it.
     pub(super) fn receive_losses(
         &mut self,
         disk: &mut dyn Storage,
         reply: &SyncReply,
     ) -> Result<bool, OpenError> {
+        // A pack may still be coming for a reply that another sync has overtaken.
+        if self.is_undone(disk, reply) {
+            return Ok(false);
+        }
         let record = &mut self.record;
         // Before its first reply a device has nothing to check, unless damage has taken some of its writes.
         let is_new = record.restoration.is_none() && self.losses.resets == 0;
         self.losses.epoch =
             (is_new || self.losses.epoch == Some(reply.epoch)).then_some(reply.epoch);
         record.homing.flee(&reply.sealed, &reply.homes);
-        let is_restored = record.restoration.is_some_and(|known| known < reply.restoration);
+        let is_restored = record.restoration.is_some_and(|known| known != reply.restoration);
         if is_restored {
             record.outbox.note_restoration();
             Self::doubt_date(disk);
             self.begin_reset(disk);
         }
         let is_sealed = self.record.outbox.seal(&reply.sealed);
-        self.record.restoration = self.record.restoration.max(Some(reply.restoration));
+        self.record.restoration = Some(reply.restoration);
+        if !reply.undone_restorations.is_empty() {
+            let mut undone = undone_restorations(disk);
+            if !reply.undone_restorations.iter().all(|it| undone.contains(it)) {
+                undone.extend(&reply.undone_restorations);
+                disk.put(&undone_key(), &stored::encode(&undone));
+            }
+        }
         Ok(is_sealed || is_restored)
     }
 
@@ -163,6 +185,15 @@ impl Device {
 
 fn losses_key() -> Vec<u8> {
     Space::Device.key(&[b"losses"])
+}
+
+/// All that any edge has named as undone.
+fn undone_restorations(disk: &mut dyn Storage) -> BTreeSet<u64> {
+    stored::read(&undone_key(), "record of losses", disk).unwrap_or_default()
+}
+
+fn undone_key() -> Vec<u8> {
+    Space::Device.key(&[b"undone restores"])
 }
 
 fn check_key() -> Vec<u8> {

@@ -441,7 +441,7 @@ impl Device {
             return Err(DeviceError::WrongReply);
         }
         // An edge from before a restore speaks of counts and ledgers that are no more.
-        if self.record.restoration > Some(reply.restoration) {
+        if self.is_undone(disk, reply) {
             return Err(DeviceError::WrongReply);
         }
         session.fetches.clear();

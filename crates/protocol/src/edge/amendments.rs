@@ -18,8 +18,8 @@ use super::{
     tuning::DETOUR_MS,
 };
 use crate::{
-    Charter, EdgeId, Election, Endorsement, LedgerId, OpenError, Refusal, Response, Stage, Storage,
-    Version, Versions, storage::Space, stored,
+    Charter, EdgeId, Election, Endorsement, LedgerId, OpenError, Refusal, Response, Restores,
+    Stage, Storage, Version, Versions, storage::Space, stored,
 };
 
 /// How many digests of lesser charters are remembered. Forgetting one costs a needless fetch.
@@ -222,6 +222,19 @@ impl Edge {
         if before.seating() != self.charter().seating() {
             self.state.amendments.subsumed_eras.clear();
             self.begin_era(&before, now, disk);
+        }
+        if before.restores != self.charter().restores {
+            let State { amendments, ledgers, tree, .. } = &mut self.state;
+            let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };
+            ledgers.heed_restores(&amendments.charter.restores, tree, io);
+        }
+    }
+
+    /// The shell has met a machine with data of this restore, which neither undoes the edge's nor is undone by it.
+    pub fn note_rival_restore(&mut self, restoration: u64, now: Millis, disk: &mut dyn Storage) {
+        if !self.charter().restores.met.contains(&restoration) {
+            let restores = Restores { met: [restoration].into(), ..Restores::default() };
+            self.amend(&Charter { restores, ..Charter::default() }, now, disk);
         }
     }
 

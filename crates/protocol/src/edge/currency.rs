@@ -75,6 +75,7 @@ impl Edge {
             && self.currency.overdue(&self.neighbours, &self.links, now).next().is_none()
             && !self.lag.is_behind(now)
             && !self.outage.is_on()
+            && !self.charter().restores.is_disputed()
             && !self.state.edits.withholds_safe_edits()
     }
 

@@ -50,7 +50,8 @@ pub(super) fn follow_restore_of(
     disk: &mut dyn Storage,
 ) -> Charter {
     let left_key = |it: &Charter| Space::Edge.key(&[b"left era", &it.era().to_be_bytes()]);
-    let moved = Charter { restoration: given.restoration, ..stored.clone() };
+    let (restoration, restores) = (given.restoration, given.restores.clone());
+    let moved = Charter { restoration, restores, ..stored.clone() };
     let joined = moved.joined(given);
     let keeps_seats = joined.seating() == moved.seating() && joined.roster == moved.roster;
     match given.restoration.cmp(&stored.restoration) {

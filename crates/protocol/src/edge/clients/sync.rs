@@ -323,6 +323,7 @@ impl OpenSync {
             declined: self.declined.clone(),
             homes: state.ledgers.homes(io.links, io.now),
             restoration: state.amendments.charter.restoration,
+            undone_restorations: state.amendments.charter.restores.named(),
             sealed: state.ledgers.sealed(),
             epoch: state.roll_call.epoch(),
             verdict: self.check.as_ref().filter(|_| has_lists).map(OpenCheck::verdict),

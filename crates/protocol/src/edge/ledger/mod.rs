@@ -59,8 +59,8 @@ use super::{
     tuning::{DETOUR_MS, RETRY_MS},
 };
 use crate::{
-    Charter, EdgeId, Home, Layout, LedgerId, LedgerStatus, Mark, Millis, OpenError, Standing,
-    Updates, WriterId,
+    Charter, EdgeId, Home, Layout, LedgerId, LedgerStatus, Mark, Millis, OpenError, Restores,
+    Standing, Updates, WriterId,
     batch::{Batch, BatchId},
     ranges::Runs,
 };
@@ -78,6 +78,8 @@ pub(super) struct Ledgers {
     members: BTreeSet<EdgeId>,
     /// The layout has no other keeper, and is known not to be an old one. Then saved is safe.
     is_alone: bool,
+    /// See [`Restores::is_disputed`].
+    is_disputed: bool,
     tuning: Tuning,
     books: BTreeMap<LedgerId, Book>,
     given_up: BTreeMap<LedgerId, GivenUp>,
@@ -142,6 +144,7 @@ impl Ledgers {
             layout: layout.clone(),
             members: Neighbours::new(layout, &tree.shape, me).members,
             is_alone,
+            is_disputed: charter.restores.is_disputed(),
             tuning,
             pending: PendingLog::open(io.disk, io.now + RETRY_MS)?,
             seals: Self::decode_seals(&charter.seals, &BTreeMap::new(), &mut tree.cells),
@@ -369,7 +372,7 @@ impl Ledgers {
     }
 
     fn fold(&mut self, id: BatchId, tree: &mut Tree, io: &mut Io) {
-        if self.is_unfounded() {
+        if self.is_unfounded() || self.is_disputed {
             return;
         }
         if self.barrier.is_exposed(id) && self.needs_stand_in(id.ledger, io) {
@@ -543,6 +546,13 @@ impl Ledgers {
         let is_over = |id: &BatchId| !needy.contains(&&id.ledger) || !self.barrier.is_exposed(*id);
         for id in Vec::from_iter(self.awaiting_stand_in.extract_if(.., is_over)) {
             self.fold(id, tree, io);
+        }
+    }
+
+    pub fn heed_restores(&mut self, restores: &Restores, tree: &mut Tree, io: &mut Io) {
+        self.is_disputed = restores.is_disputed();
+        for ledger in Vec::from_iter(self.books.keys().copied()) {
+            self.fold_all(ledger, tree, io);
         }
     }
 

@@ -26,6 +26,10 @@ impl Wire for SentCharter {
             keys: write(&charter.keys),
             revoked: write(&charter.revoked),
             restoration: charter.restoration,
+            restores: match charter.restores.is_empty() {
+                true => bytes::Bytes::new(),
+                false => write(&charter.restores),
+            },
             secrets: write(&charter.secrets),
             started: write(&charter.started),
             endorsements: write(&charter.endorsements),
@@ -52,6 +56,7 @@ impl Wire for SentCharter {
             keys: part(proto.keys)?,
             revoked: part(proto.revoked)?,
             restoration: proto.restoration,
+            restores: part(proto.restores)?,
             secrets: part(proto.secrets)?,
             started: part(proto.started)?,
             endorsements: part(proto.endorsements)?,
