@@ -11,7 +11,7 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 | 36 to 47: clocks and connectors | 37, 38, 40, 41, 43 to 47; 36 and 42 are reported. What no edge can measure of 37 is forced | 37 after one restart | [connectors](connectors-that-guessed.md) |
 | 39, 48 to 56, 66, 67: phones | 48 to 54; 39 within a boot; 66 and 67 for copied files and booted images; 67 for unseen rollbacks, whose loss is forced; 20 and 74 for phones | 55, 56; 67 for a running clone | [phones](bugs/what-a-phone-keeps.md), [going back](bugs/phones-that-go-back.md) |
 | 57 to 64: order and tokens | 57 to 61, but for a stamp's own totals; 62, for a token's last 64 adds; a token after a restore with the witness | 58 for a stamp's own totals; 63, 64 | [ties](ties.md) |
-| 65, 68 to 74: copies and old machines | 65, 69 to 73; 68 by `rescue`; 74 | What old machines fold | [files](bugs/files-and-copies.md) |
+| 65, 68 to 74: copies and old machines | 65, 69 to 73; 68 by `rescue`; 74 | What old machines fold, if seals differ | [files](bugs/files-and-copies.md) |
 | 75 to 80, 83: pacts and seals | 75 to 78, 83 | 79, 80, which are argued to be forced by the pact | [third copy](bugs/gaps-of-the-third-copy.md) |
 | 84 to 94: old programs | 93. The rest end with [the oldest release](oldest-release.md) | | |
 | The 18 cases, and the console's four wrong answers | All | | also [admission](admission-and-large-jobs.md) |

@@ -18,6 +18,7 @@
 | A repeated `replace` keeps lost keys | Fixed while the wiped edge has its witness | `repeated-replace-keeps-a-lost-machines-keys` |
 | An edge's write to a set misses a batch that it carries | Fixed | `protocol/tests/device/sets.rs` |
 | A log's lost end passes for sound | Fixed for edges. Open for a phone whose power fails too | `lost-end-of-a-log-is-served-as-whole`, `store/tests/store/old_parts.rs` |
+| What old machines fold after a restore is lost | An operator can merge it, but for differing seals | `what-old-machines-fold-after-a-restore-is-lost` |
 | Two restores are ordered by the clock | Fixed | `restores-that-share-no-file-are-ordered-by-the-clock`, `machine-of-an-unrelated-restore-stops-the-live-edges` |
 
 ## Blind writes to a set
@@ -75,6 +76,21 @@ A process that only serves phones costs nothing. One that edits adds a run to th
 - **Exactly six CAs of `c662031f`.** Their introductions fill a verifier's chain, so a seventh CA is out of reach. The sixth's key is kept, and signs a second certificate for each edge's key. The cluster's own edges cannot verify that one, and to have the present CA introduce the sixth would trust a key that was rotated out.
   So diallers now name their CA, and one that names none is shown either chain at random. Only a cluster with that history has the second chain.
 - **What old machines fold.** A book has totals and marks, and cannot say how much of a total a phone has also delivered to the restored cluster. A pair that folds without its third keeper logs 16 MB of batches anyway, so `rescue` now reads those. The log has no edits, so it takes only devices' batches, which never have any.
+
+## What old machines fold
+
+We argued that this loss is forced, since only a log since the oldest backup could tell how much two books share. An independent check saw that the log can be on the other side: the restored cluster knows that it was restored.
+An old book has all of the backup. So that book, and the logged batches that its marks lack, are both histories exactly.
+
+| Option | Why not |
+|---|---|
+| Keep the backup's book, and add the old book's rise over it | Right only if no write reached both sides. Phones keep writes until they hear that those are folded, so overlap is the rule. |
+| Fold nothing after a restore until an operator says so | No log, but every batch costs memory, and phones keep and resend all their writes. |
+| Offer the old book to the running cluster, as a late third copy | The check's cure, with no downtime. But the book has the adds of writes whose edits it lacks, the export would have gaps that no mate can fill, and a book would need a new request. |
+| **Restore again, from the backup and all the stopped disks** | It costs a stop and a reset. A restore already merges tables, copies spools and counts stray batches by their marks, so the running core gains only the log. |
+
+The command checks that the chosen book and the batches cover every disk's marks before it writes anything. A log with holes, as after a wiped keeper or `finish-restore`, so gives a refusal and not a wrong count.
+The log is outside the book, so that a ledger which moves leaves it behind on the disk.
 
 ## An edge's write to a set
 

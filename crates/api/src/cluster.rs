@@ -105,6 +105,7 @@ fn own_trouble(status: &EdgeStatus) -> Option<String> {
         file_unapplied: _,
         lacks_date: _,
         turned_away: _,
+        restore_unfinished: _,
         resets_await: _,
         replace_after_s: _,
         overdue: _,

@@ -29,6 +29,15 @@ pub(super) fn notes(survey: &ClusterStatus, layout: &Layout) -> impl Iterator<It
         .flatten()
         .chain(turned_away(survey))
         .chain(no_date(survey))
+        .chain(unfinished_restore(survey))
+}
+
+fn unfinished_restore(survey: &ClusterStatus) -> Option<String> {
+    survey.statuses().any(|it| it.restore_unfinished).then(|| {
+        "Since the restore, keepers log all that they fold, so their disks grow. Once no old \
+         machine has anything to keep, run `driftwood cluster finish-restore`."
+            .into()
+    })
 }
 
 /// Only a note, since the first vote takes some seconds after a file with dates is applied.

@@ -85,6 +85,9 @@ pub struct EdgeStatus {
     /// Other restores whose machines have met this cluster. While there is one, nothing is folded or current.
     #[serde(default)]
     pub rival_restores: Vec<u64>,
+    /// It logs all that it folds, until `driftwood cluster finish-restore`.
+    #[serde(default)]
+    pub restore_unfinished: bool,
     /// The ledgers that it keeps.
     pub ledgers: Vec<LedgerStatus>,
     /// Silent edges that may have what some device was shown. The device is not reset until they answer.

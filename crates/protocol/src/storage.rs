@@ -96,6 +96,8 @@ pub(crate) enum Space {
     Spool = 50,
     /// Where they are exported to.
     Destination = 51,
+    /// The batches that have been folded since a restore that is not finished.
+    RestoreLog = 55,
     /// The second copy of a device's record. It sorts far from the first, so it is on another page.
     SpareRecord = 60,
 }

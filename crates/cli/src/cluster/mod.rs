@@ -64,7 +64,7 @@ pub enum Command {
     Found(waiting::FoundOptions),
     /// Let the cluster's date catch up, after days in which no edge ran.
     ConfirmDate(date::Options),
-    /// After `restore --all`, give up every machine that is not of this restore.
+    /// After `restore --all`, give up every other machine, and stop logging for a merge with them.
     FinishRestore(change::Options),
 }
 

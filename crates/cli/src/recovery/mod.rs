@@ -4,6 +4,7 @@ mod backup;
 mod charter;
 mod doubts;
 mod manifest;
+mod merge;
 mod rescue;
 mod restore;
 mod scratch;

@@ -2,17 +2,16 @@
 
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use driftwood_client::{
     Client, Error,
     api::{Durability, ErrorCode},
 };
-use driftwood_protocol::Stranded;
-use driftwood_store::{Options as StoreOptions, SNAPSHOT_FILE, Store};
+use driftwood_protocol::{Charter, Stranded};
 use indicatif::ProgressIterator;
 use serde_json::json;
 
-use super::Site;
+use super::{Site, merge::open_stopped};
 use crate::{answer::Answer, text::counted};
 
 /// For each batch. One that an edge cannot take yet is left for the next run.
@@ -29,13 +28,8 @@ pub struct Options {
 
 pub fn run(Options { data, site }: &Options) -> Result<()> {
     let (folder, witnesses) = (site.folder()?, tempfile::tempdir()?);
-    ensure!(data.join(SNAPSHOT_FILE).exists(), "{} is not an edge's data folder", data.display());
-    let mut store = Store::open(data, StoreOptions { witness_folder: witnesses.path().into() })?;
-    ensure!(
-        folder.owns(&mut store),
-        "{} is not the data folder of an edge of this cluster",
-        data.display()
-    );
+    let mut store = open_stopped(&folder, data, witnesses.path())?;
+    let restoration = Charter::load(&mut store)?.map(|it| it.restoration);
     let stranded = Stranded::read(&mut store);
     // That is how a store reports a read that failed.
     store.commit()?;
@@ -70,6 +64,10 @@ pub fn run(Options { data, site }: &Options) -> Result<()> {
     }
     let mut text = format!("{} safe in the cluster.", counted(safe, "batch"));
     left.iter().for_each(|(reason, count)| text += &format!("\nNot {count} more: {reason}"));
+    if restoration != Some(folder.file().charter().restoration) {
+        text +=
+            "\nIts edits, and what it has folded since the backup, need `restore --all --merge`.";
+    }
     let mut answer = Answer::of_change(text, json!({ "safe": safe, "left": left }));
     answer.shortfall = (!left.is_empty()).then_some("some are left, so keep the folder");
     answer.conclude(site.json)

@@ -1,13 +1,14 @@
 //! `driftwood restore`. It only writes folders, and starts nothing.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use driftwood_edge::cluster::is_endorsed;
-use driftwood_protocol::{Charter, EdgeId, Endorsement, Salvage, Tuning, copy_ledger};
+use driftwood_protocol::{Charter, EdgeId, Endorsement, LedgerId, Salvage, Tuning, copy_ledger};
 use driftwood_store::Store;
 use indicatif::{ProgressBar, ProgressIterator};
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,8 @@ use super::{
         begin_anew, for_data_folders, known_keys, known_restores, restored_charter, seating,
     },
     manifest::Manifest,
-    scratch::{Scratch, check_is_free, finish_publishing},
+    merge,
+    scratch::{Scratch, Source, check_is_free, finish_publishing},
 };
 use crate::{answer::Answer, operator::status::survey, text::counted};
 
@@ -41,6 +43,10 @@ pub struct Options {
     /// With --all, make new keys in place of those that the cluster's folder is too old to have.
     #[arg(long, conflicts_with = "edge")]
     new_keys: bool,
+    /// With --all, also keep all that these stopped edges' data folders have. Give those of the old
+    /// machines, and of every edge of the last restore.
+    #[arg(long, value_name = "DATA", num_args = 1.., conflicts_with = "edge")]
+    merge: Vec<PathBuf>,
     #[command(flatten)]
     site: Site,
 }
@@ -52,6 +58,9 @@ struct Plan {
     /// The manifest's `began_ms`.
     backup_ms: u64,
     is_of_all: bool,
+    /// The data folders that are taken beside the backup.
+    #[serde(default)]
+    merged: Vec<PathBuf>,
     /// What goes into `cluster.toml`.
     since: Charter,
     /// What goes into the data folders.
@@ -81,7 +90,7 @@ impl Plan {
     }
 }
 
-pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Result<()> {
+pub fn run(Options { backup, edge, all, data, new_keys, merge, site }: &Options) -> Result<()> {
     let (mut folder, manifest) = (site.folder()?, Manifest::load(backup)?);
     ensure!(manifest.cluster == folder.file().id, "this is a backup of another cluster");
     let mut seats = Vec::from_iter(seating(&folder, &manifest).layout.edges().map(|it| it.0));
@@ -100,6 +109,7 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         let is_lost = survey.edges.iter().all(|edge| edge.status.is_none());
         ensure!(is_lost, "some edges still run; stop them all, or restore with --edge");
     }
+    let merged = merge::data_folders(&folder, merge)?;
     let target = |&seat: &u16| match data {
         Some(data) if *all => data.join(seat.to_string()),
         data => data.clone().unwrap_or_else(|| folder.data_path(seat)),
@@ -108,7 +118,7 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
     let (mut earlier, mut unfinished) = (None::<Plan>, Vec::new());
     for (&seat, target) in seats.iter().zip(&targets) {
         let is_of_this_restore = |it: &Plan| {
-            (it.backup_ms, it.is_of_all) == (manifest.began_ms, *all)
+            (it.backup_ms, it.is_of_all, &it.merged) == (manifest.began_ms, *all, &merged)
                 && earlier.as_ref().is_none_or(|earlier| earlier.charter == it.charter)
         };
         finish_publishing(target, Plan::FILE_NAME)?;
@@ -130,14 +140,29 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
     let (known, ca) = (known_keys(&folder, backup)?, folder.profile(String::new())?.ca);
     let is_good = |it: &Endorsement| is_endorsed(&ca, it.subject.as_bytes(), &it.proof);
     let mut vetted = known.clone();
-    for snapshot in &manifest.snapshots {
-        let (mut store, _copy) = scratch.open(snapshot)?;
-        let added = salvage.add(&mut store, &mut tables).and_then(|()| Charter::load(&mut store));
+    let snapshots = manifest.snapshots.iter().map(Source::Backup);
+    let sources = Vec::from_iter(snapshots.chain(merged.iter().map(|it| Source::Data(it))));
+    for (number, &source) in sources.iter().enumerate() {
+        let (mut store, _copy) = scratch.open(source)?;
+        let mut read = || {
+            salvage.add(&mut store, &mut tables)?;
+            if !merged.is_empty() {
+                salvage.add_history(number, &mut store)?;
+            }
+            Charter::load(&mut store)
+        };
+        let added = read();
         // That is how a store reports a read that failed.
         store.commit()?;
         tables.commit()?;
-        vetted.amend(&known.vet(&added?.unwrap_or_default(), is_good));
+        let charter = known.vet(&added?.unwrap_or_default(), is_good);
+        vetted.amend(&match source {
+            Source::Backup(_) => charter,
+            Source::Data(data) => merge::parts_to_take(data, charter, &vetted)?,
+        });
     }
+    let books =
+        merge::books(&manifest, &sources, &seating(&folder, &manifest).layout, &mut salvage)?;
     let plan = match earlier {
         Some(plan) => plan,
         None => {
@@ -148,18 +173,23 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
             };
             let charter =
                 if *all { for_data_folders(&folder, since.clone())? } else { since.clone() };
-            Plan { backup_ms: manifest.began_ms, is_of_all: *all, since, charter, has_new_keys }
+            Plan {
+                backup_ms: manifest.began_ms,
+                is_of_all: *all,
+                merged: merged.clone(),
+                since,
+                charter,
+                has_new_keys,
+            }
         }
     };
     // A plan is saved as JSON, which has neither of these.
     salvage.charter =
         Charter { webhooks: vetted.webhooks, date: vetted.date, ..plan.charter.clone() };
     // In a cluster that lives on, the edge hears later totals before it answers.
-    for snapshot in manifest.snapshots.iter().filter(|_| *all) {
-        let (mut store, _copy) = scratch.open(snapshot)?;
-        let is_its =
-            |&ledger: &_| manifest.source(ledger).is_some_and(|it| it.edge == snapshot.edge);
-        let mut ledgers = manifest.layout.ledgers().filter(is_its);
+    for &source in sources.iter().filter(|it| *all && books.values().any(|book| book.is(it))) {
+        let (mut store, _copy) = scratch.open(source)?;
+        let mut ledgers = books.iter().filter(|(_, it)| it.is(&source)).map(|(&ledger, _)| ledger);
         let counted =
             ledgers.try_for_each(|ledger| salvage.count(ledger, Tuning::default(), &mut store));
         store.commit()?;
@@ -169,7 +199,7 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         // Each may be a volume of its own.
         let own = (*target != targets[0]).then(|| Scratch::at(target, backup)).transpose()?;
         let scratch = own.as_ref().unwrap_or(&scratch);
-        restore(scratch, &manifest, seat, &salvage, &mut tables, &plan, target)?;
+        restore(scratch, (&manifest, &books), seat, &salvage, &mut tables, &plan, target)?;
     }
     if *all {
         folder.record(&plan.since)?;
@@ -188,6 +218,9 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         Some(_) => {
             "If its mates have lost their disks too, `driftwood status` will say what to do next."
         }
+        None if !merged.is_empty() => {
+            "It has all that the backup and those folders had. What devices still hold will count once."
+        }
         None => {
             "What was folded after the backup is lost. What devices still hold will count once."
         }
@@ -198,9 +231,15 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
         }
         false => "",
     };
+    let finish = match all {
+        true => {
+            "\nOnce no old machine has anything to keep, run `driftwood cluster finish-restore`. Until then the edges' disks grow."
+        }
+        false => "",
+    };
     let (count, first) = (counted(targets.len(), "data folder"), targets[0].display());
     let text = format!(
-        "Wrote {count}, from {first} on. Start each edge on its own.\n{next}{files}{export}"
+        "Wrote {count}, from {first} on. Start each edge on its own.\n{next}{files}{export}{finish}"
     );
     Answer::of_change(text, json!({ "folders": targets, "backup_ms": manifest.began_ms }))
         .print(site.json)
@@ -209,27 +248,26 @@ pub fn run(Options { backup, edge, all, data, new_keys, site }: &Options) -> Res
 /// The store appears whole, or not at all. A ledger that is newer than the backup starts empty.
 fn restore(
     scratch: &Scratch,
-    manifest: &Manifest,
+    (manifest, books): (&Manifest, &BTreeMap<LedgerId, Source>),
     seat: EdgeId,
     salvage: &Salvage,
     tables: &mut Store,
     plan: &Plan,
     target: &Path,
 ) -> Result<()> {
-    let ledgers = salvage.charter.layout.ledgers_of(seat);
-    let sources = Vec::from_iter(ledgers.filter_map(|it| Some((it, manifest.source(it)?))));
-    let first = sources.first().map(|&(_, snapshot)| snapshot).or(manifest.snapshots.first());
-    let (mut store, draft) = scratch.open(first.context("the backup is empty")?)?;
+    let ledgers = || salvage.charter.layout.ledgers_of(seat);
+    let first = ledgers().find_map(|it| manifest.source(it)).or(manifest.snapshots.first());
+    let (mut store, draft) = scratch.open(Source::Backup(first.context("the backup is empty")?))?;
     salvage.prepare(tables, &mut store);
     tables.commit()?;
     salvage.add_totals(seat, Tuning::default(), &mut store);
-    for (ledger, snapshot) in sources {
-        let (mut source, _copy) = scratch.open(snapshot)?;
+    for (ledger, &book) in ledgers().filter_map(|it| Some((it, books.get(&it)?))) {
+        let (mut source, _copy) = scratch.open(book)?;
         copy_ledger(ledger, &mut source, &mut store);
         source.commit()?;
     }
     // In a cluster that lives on, their carriers have handed them over.
-    for ledger in salvage.charter.layout.ledgers_of(seat).filter(|_| plan.is_of_all) {
+    for ledger in ledgers().filter(|_| plan.is_of_all) {
         salvage.add_batches(ledger, &mut store);
     }
     if plan.is_of_all {

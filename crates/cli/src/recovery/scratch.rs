@@ -16,6 +16,24 @@ const COPIES: &str = "driftwood.restoring";
 /// The name of a finished copy in a target, while its files are moved up one by one.
 const FINISHED: &str = "driftwood.restored";
 
+/// One edge's disk.
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    Backup(&'a Snapshot),
+    /// The data folder of an edge that is stopped.
+    Data(&'a Path),
+}
+
+impl Source<'_> {
+    pub fn is(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Backup(one), Self::Backup(other)) => one.edge == other.edge,
+            (Self::Data(one), Self::Data(other)) => one == other,
+            _ => false,
+        }
+    }
+}
+
 /// A folder for such copies, on the volume of a data folder, so that a copy can be renamed.
 pub struct Scratch<'a> {
     backup: &'a Path,
@@ -42,9 +60,13 @@ impl<'a> Scratch<'a> {
         Ok(Self { backup, target, home, copies, witnesses: tempfile::tempdir()? })
     }
 
-    pub fn open(&self, snapshot: &Snapshot) -> Result<(Store, TempDir)> {
+    pub fn open(&self, source: Source) -> Result<(Store, TempDir)> {
         let copy = tempfile::tempdir_in(&self.copies)?;
-        snapshot.copy(self.backup, copy.path())?;
+        match source {
+            Source::Backup(snapshot) => snapshot.copy(self.backup, copy.path())?,
+            Source::Data(data) => copy_files(data, copy.path())
+                .with_context(|| format!("cannot copy {}", data.display()))?,
+        }
         self.store_in(copy)
     }
 
@@ -69,6 +91,17 @@ impl<'a> Scratch<'a> {
         let options = StoreOptions { witness_folder: self.witnesses.path().into() };
         Ok((Store::open(folder.path(), options)?, folder))
     }
+}
+
+/// A store has no folders of its own.
+fn copy_files(from: &Path, to: &Path) -> std::io::Result<()> {
+    for file in fs::read_dir(from)? {
+        let file = file?;
+        if file.path().is_file() {
+            fs::copy(file.path(), to.join(file.file_name()))?;
+        }
+    }
+    Ok(())
 }
 
 /// Moves a finished copy's files into `target`, if a killed run has left some, and no edge has run there since.

@@ -12,7 +12,10 @@ use driftwood_client::{Profile, api::ClusterStatus};
 use driftwood_protocol::SnapshotEdits;
 use indicatif::ProgressBar;
 
-use super::{manifest::Snapshot, scratch::Scratch};
+use super::{
+    manifest::Snapshot,
+    scratch::{Scratch, Source},
+};
 use crate::operator::status::survey;
 
 /// Under load a total may be a moment ahead of its batch, so a ledger is short only if it stays so.
@@ -57,7 +60,7 @@ pub fn has_whole_writes(backup: &Path, snapshots: &[Snapshot]) -> Result<bool> {
     let scratch = Scratch::at(&backup.join("trial"), backup)?;
     let mut edits = SnapshotEdits::default();
     for snapshot in snapshots {
-        let (mut store, _copy) = scratch.open(snapshot)?;
+        let (mut store, _copy) = scratch.open(Source::Backup(snapshot))?;
         edits.add(&mut store);
         // That is how a store reports a read that failed.
         store.commit()?;

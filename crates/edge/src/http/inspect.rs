@@ -175,6 +175,7 @@ impl Service {
             rivals: self.charter.borrow().versions.rivals().map(|id| id.to_string()).collect(),
             large_joins: core.large_joins.iter().map(ToString::to_string).collect(),
             rival_restores: self.charter.borrow().restores.rivals().collect(),
+            restore_unfinished: self.charter.borrow().restores.is_unfinished(),
             turned_away: self.links.directory.turned_away(),
             file_unapplied: !self.charter.borrow().versions.has(self.file_digest),
             run: self.run,

@@ -77,8 +77,8 @@ pub struct Charter {
     pub revoked: Revocations,
     /// Names the last restore of the whole cluster, and is above the numbers of those that it knew of.
     pub restoration: u64,
-    /// How that restore stands to others.
-    #[serde(skip_serializing_if = "Restores::is_empty")]
+    /// How that restore stands to others. The JSON has it only if need be, since `c662031f` refuses it.
+    #[serde(skip_serializing_if = "Restores::is_empty", deserialize_with = "restores::from_json")]
     pub restores: Restores,
     /// The seal keys and the CA that are good.
     pub secrets: Secrets,

@@ -7,7 +7,9 @@
 use std::collections::BTreeSet;
 
 use driftwood_lattice::Lattice;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::{Storage, storage::Space, stored};
 
 /// How many undone restores a greeting or a reply names. An older one is taken for a rival.
 const NAMED_MAX: usize = 256;
@@ -20,6 +22,8 @@ pub struct Restores {
     pub undone: BTreeSet<u64>,
     /// Some edge has met a machine with data of each.
     pub met: BTreeSet<u64>,
+    /// An operator has given up the disks of every other restore, and those from before the first.
+    pub is_finished: bool,
 }
 
 impl Restores {
@@ -38,8 +42,19 @@ impl Restores {
         self.rivals().next().is_some()
     }
 
-    /// Takes an operator's word that this restore is the cluster.
+    /// Whether keepers log what they fold, so that old machines' books can still be merged with theirs.
+    pub fn is_unfinished(&self) -> bool {
+        !self.undone.is_empty() && !self.is_finished
+    }
+
+    /// Those of the charter on `disk`.
+    pub(crate) fn stored(disk: &mut dyn Storage) -> Self {
+        stored::read(&Space::Charter.key(&[super::RESTORES]), "charter", disk).unwrap_or_default()
+    }
+
+    /// Takes an operator's word that this restore is the cluster, and that no other disk is wanted.
     pub fn finish(&mut self) {
+        self.is_finished = true;
         self.undone.extend(&self.met);
     }
 
@@ -54,11 +69,17 @@ pub fn undoes<'a>(own: u64, undone: impl IntoIterator<Item = &'a u64>, other: u6
     other != own && own != 0 && (other == 0 || undone.into_iter().any(|&it| it == other))
 }
 
+/// Only JSON can leave a field out. A charter's binary form is only hashed: disks and links have its parts.
+pub(super) fn from_json<'de, D: Deserializer<'de>>(from: D) -> Result<Restores, D::Error> {
+    if from.is_human_readable() { Restores::deserialize(from) } else { Ok(Restores::default()) }
+}
+
 impl Lattice for Restores {
     fn merge(&mut self, other: &Self) -> bool {
-        let before = (self.undone.len(), self.met.len());
+        let before = (self.undone.len(), self.met.len(), self.is_finished);
+        self.is_finished |= other.is_finished;
         self.undone.extend(&other.undone);
         self.met.extend(&other.met);
-        before != (self.undone.len(), self.met.len())
+        before != (self.undone.len(), self.met.len(), self.is_finished)
     }
 }

@@ -14,7 +14,7 @@ use driftwood_lattice::Lattice;
 use super::{
     clients::unjudged_batches,
     edits::{Enclosure, MergedTables, batches_of_edits},
-    ledger::{count_stored, retained_batches, store_restored, stored_batches},
+    ledger::{Histories, count_stored, retained_batches, store_restored, stored_batches},
     spool::await_take_over,
     tree::{Cells, Entries, Node, Shape, Tree},
     tuning::Tuning,
@@ -25,8 +25,8 @@ use crate::{
     storage::Space,
 };
 
-const LEDGER_SPACES: [Space; 5] =
-    [Space::Ledgers, Space::Marks, Space::Batches, Space::Copied, Space::Spool];
+const LEDGER_SPACES: [Space; 6] =
+    [Space::Ledgers, Space::Marks, Space::Batches, Space::Copied, Space::Spool, Space::RestoreLog];
 
 /// It has a record on each disk that a restore has made.
 pub(super) fn restored_key() -> Vec<u8> {
@@ -73,6 +73,7 @@ pub struct Salvage {
     pub charter: Charter,
     tables: MergedTables,
     batches: BTreeMap<BatchId, Batch>,
+    histories: Histories,
     /// Of the ledgers that have been counted, at each node above them.
     totals: BTreeMap<Node, Entries>,
 }
@@ -95,6 +96,32 @@ impl Salvage {
         }
         self.charter.merge(&charter);
         Ok(())
+    }
+
+    /// Notes what a snapshot that has been [added](Self::add) has folded, and calls it `number`. That is
+    /// needed only if some are of disks that have gone on apart, as old machines do after a restore.
+    pub fn add_history(
+        &mut self,
+        number: usize,
+        snapshot: &mut dyn Storage,
+    ) -> Result<(), OpenError> {
+        let charter = Charter::load(snapshot)?.ok_or(OpenError::Damaged("charter"))?;
+        self.histories.add(number, charter.layout.ledgers(), snapshot)
+    }
+
+    /// The ledgers of which those snapshots have folded anything.
+    pub fn ledgers_with_history(&self) -> Vec<LedgerId> {
+        self.histories.ledgers().collect()
+    }
+
+    /// The number of the snapshot from which to copy such a ledger. What that lacks of the others joins
+    /// the batches. `None` if some of it was folded and not logged, so that any choice would lose it.
+    pub fn choose_book(&mut self, ledger: LedgerId) -> Option<usize> {
+        let choice = self.histories.choose(ledger, self.batches.keys().copied())?;
+        for batch in choice.lacked {
+            self.batches.entry(batch.id).or_insert(batch);
+        }
+        Some(choice.disk)
     }
 
     /// Leaves only the merged tables and charter on `disk`, which is a copy of one of the snapshots.

@@ -41,6 +41,7 @@ pub(super) use recovery::adoption::{FoldedAnswer, FoldedAsk};
 use recovery::given_up::GivenUp;
 pub(super) use recovery::given_up::MarksMessage;
 
+pub(super) use recovery::histories::Histories;
 pub(super) use recovery::pact::PactMessage;
 pub(super) use recovery::{restored::count_stored, retained_log::retained_batches};
 use replication::backlog_age::Arrivals;
@@ -551,6 +552,9 @@ impl Ledgers {
 
     pub fn heed_restores(&mut self, restores: &Restores, tree: &mut Tree, io: &mut Io) {
         self.is_disputed = restores.is_disputed();
+        if restores.is_finished {
+            recovery::restore_log::erase(io.disk);
+        }
         for ledger in Vec::from_iter(self.books.keys().copied()) {
             self.fold_all(ledger, tree, io);
         }

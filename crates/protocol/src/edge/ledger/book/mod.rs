@@ -140,6 +140,16 @@ impl Book {
         disk.get(&book_key(id, &[])).is_some()
     }
 
+    /// Whether the book on `disk`, if there is one, has its ledger's past for good.
+    pub fn has_stored_past(
+        id: LedgerId,
+        disk: &mut dyn Storage,
+    ) -> Result<Option<bool>, OpenError> {
+        let is_provisional = disk.get(&book_key(id, PROVISIONAL)).is_some();
+        let book: Option<StoredBook> = stored::load(&book_key(id, &[]), "ledger", disk)?;
+        Ok(book.map(|it| matches!(it.state.past, Past::Known | Past::Sealed) && !is_provisional))
+    }
+
     /// Reads the folded part. [`Self::recount`] must follow.
     pub fn open(
         id: LedgerId,

@@ -2,9 +2,11 @@
 
 pub(super) mod adoption;
 pub(super) mod given_up;
+pub(super) mod histories;
 pub(super) mod late_copy;
 pub(super) mod moving;
 pub(super) mod pact;
+pub(super) mod restore_log;
 pub(super) mod restored;
 pub(super) mod retained_log;
 pub(super) mod third_copy;

@@ -68,12 +68,12 @@ impl FoldedLog {
     }
 }
 
-fn encode(batch: &Batch) -> Vec<u8> {
+pub(super) fn encode(batch: &Batch) -> Vec<u8> {
     let record = stored::encode(&(batch.id.stamps(), batch.chain, &batch.body));
     [record, stored::encode(&batch.id.digest)].concat()
 }
 
-fn decode(record: &[u8]) -> Option<(Batch, Updates)> {
+pub(super) fn decode(record: &[u8]) -> Option<(Batch, Updates)> {
     let ((stamps, chain, body), rest): ((Stamps, _, _), _) = stored::decode_front(record).ok()?;
     // Before storage version 7, a flag stood in the place of the digest.
     let digest = stored::decode(rest).unwrap_or_default();
@@ -96,6 +96,7 @@ impl Book {
             true => FoldedLog::Retained(self.id).erase(disk),
             false => FoldedLog::Retained(self.id).append(folded, self.retained_bytes, disk),
         }
+        super::restore_log::append(folded, disk);
         if self.recovery_log.is_some() && !folded.is_empty() {
             FoldedLog::Recovery(self.id).append(folded, usize::MAX, disk);
         }
