@@ -88,3 +88,6 @@ If a copy does deliver the write at one keeper as another takes the withdrawal, 
 
 `driftwood/tests/device/life/` plays a phone's life on the real library and real edges. Each write also counts a key of its own. So the end shows which writes counted, and every other tally must be exactly what those give.
 It does not draw partitions between edges, nor a running clone. And a life is shorter than the 15 s that a refusal takes, so its declined writes only wait.
+
+It has found no lost write and no list that went back. Seed 32 found a wait: edge 1 had come back, edge 2 stopped, and for minutes edge 0 called no write safe, though it was linked to edge 1.
+By reading, edge 0 had told edge 2 that edge 1 was left out, and could not take that back (`edge/quorum.rs`). The test's operator no longer waits for safe.

@@ -116,12 +116,13 @@ impl World {
     /// The first edge never stops, so each edit sees those before it.
     fn operator(&self) -> Client {
         let client = Client::only_at(&self.operator_profile(), 0).unwrap();
-        client.with_patience(PATIENCE).insisting_on_safe()
+        client.with_patience(PATIENCE)
     }
 
     fn write(&self, operation: Value) -> String {
         let operations = serde_json::from_value(json!([operation])).unwrap();
-        self.operator().write(operations, Durability::Safe).unwrap();
+        // If one mate stops just as the other returns, nothing is safe here until the first is back.
+        self.operator().write(operations, Durability::Saved).unwrap();
         operation.to_string()
     }
 
