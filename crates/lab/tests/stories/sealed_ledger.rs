@@ -179,8 +179,11 @@ fn a_ledger_that_is_lost_before_it_has_published_counts_on_with_or_without_a_sea
         phone.add(1, 7);
         drain(&mut phone, D);
         scene.await_count(&scene.edges(), 1, 7);
-        // The backup has what the ledger has lost.
-        assert!(settle(&mut backup, B));
+        // The backup has what the ledger has lost, and that counts. But its original has written on,
+        // so no hash shows the backup that the counted write is its own, so it reports a doubt.
+        assert!(!settle(&mut backup, B));
+        assert_eq!(backup.device.status().unwrap().in_doubt, 1);
+        scene.await_count(&scene.edges(), 1, 10);
         backup.add(1, 1);
         backup.sync_fully(B);
         scene.await_count(&scene.edges(), 1, 11);

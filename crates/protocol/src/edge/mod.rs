@@ -207,7 +207,7 @@ impl Edge {
         let (own_adds, mut views) = (OwnAdds::default(), Views::new(tuning, now));
         views.step(&mut edits, &mut ledgers, &mut tree, now);
         let mut state = State {
-            unjudged: Unjudged::open(disk),
+            unjudged: Unjudged::open(disk)?,
             ledgers,
             tree,
             own_adds,

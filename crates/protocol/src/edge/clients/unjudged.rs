@@ -62,10 +62,16 @@ fn old_rules_key() -> Vec<u8> {
 }
 
 impl Unjudged {
-    pub fn open(disk: &mut dyn Storage) -> Self {
-        let mut keys = BTreeSet::new();
-        disk.scan(&prefix(), &mut |key, _| _ = keys.insert(key.to_vec()));
-        Self { is_holding: false, may_have_old_rules: disk.get(&old_rules_key()).is_some(), keys }
+    pub fn open(disk: &mut dyn Storage) -> Result<Self, OpenError> {
+        let (mut keys, mut is_sound) = (BTreeSet::new(), true);
+        disk.scan(&prefix(), &mut |key, record| {
+            is_sound &= stored::decode::<Record>(record).is_ok();
+            keys.insert(key.to_vec());
+        });
+        let flag = disk.get(&old_rules_key()).map_or(Ok(false), |it| stored::decode(&it));
+        let flag = flag.ok().filter(|_| is_sound);
+        let may_have_old_rules = flag.ok_or(OpenError::Damaged("unjudged upload"))?;
+        Ok(Self { is_holding: false, may_have_old_rules, keys })
     }
 
     pub fn set_old_rules(&mut self, may_be_old: bool, disk: &mut dyn Storage) {
