@@ -138,12 +138,16 @@ impl Outbox {
         let mut runs = Vec::from_iter(in_doubt.iter().map(|run| (place(run.0), place(run.1))));
         // What lies behind a gap is judged as the prefix is, but no hash has verified it.
         let mut unverified = self.gaps.safe_and_unfolded(stream).without([stream.ids(0, safe)]);
+        let undelivered = self.gaps.undelivered(stream);
         if self.gaps.note_receipt(disk, stream, stream.ids(base, end), receipt)? {
             unverified.insert(stream.ids(base, end));
             let skipped = receipt.standing.map(|it| (0, it.skipped));
             let doubts = in_doubt.into_iter().chain(skipped);
             runs.extend(doubts.map(|(after, last)| (after.max(base), last.min(end))));
         }
+        // A waiting write is taken for delivered once its stamp is folded, though that may be a clone's.
+        let unverified =
+            unverified.with(&undelivered.without(self.gaps.undelivered(stream).iter()));
         let unverified = unverified.iter().filter(|_| stream.forked).map(|it| stream.places(it));
         runs.extend(unverified.map(|run| (run.after, run.last)));
         // These two may take back a "safe" from an edge that could not ask a keeper.
