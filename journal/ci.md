@@ -76,8 +76,16 @@ What failed was the lab, which refuses a folder where a sync is free: all of `ti
 Letting them run on a tmpfs was the other option, but they would pass while testing less than their names say. The Kotlin test failed too, because Maven needs a home folder and `nobody` has none.
 On a disk, as root, those same tests passed on two cores: `timed` in 598 s, the comparisons in 50 s, and those of `lab` in 86 s. So nothing is skipped for want of cores.
 
+## Later runs
+
+| Run | Cores | Time | What failed |
+|---|---|---|---|
+| Cold, on a fresh machine, before the JavaScript SDK | 32 | 15 min 36 s | `export-misses-a-lost-commit`, whose [cause is fixed](connectors-that-guessed.md#a-second-pass) |
+| With browsers, and the release build all but done | 26 | 15 min 2 s | A path of the simulator that one history in 300 had reached by chance. Twenty more histories now aim at it |
+| With browsers, dependencies built | 28 | About 16 min | Held uploads were read without being decoded, so damage went unreported. One of those twenty histories called a clone's write safe. A story expected "safe" of a restored backup, which is now in doubt. A rebuild during the run broke one test |
+
+The cases take about 11,700 core-seconds, at a sixth of their cores. To pair light ones would save perhaps 100 s, and was not tried, since a verdict would then depend on its neighbour.
+
 ## Not yet shown
 
-A warm run took 11 min 17 s on 32 cores. No cold run has been timed. `--quick`, a run on two cores and the controls have not been played with the code of storage version 11.
-
-The last run failed only in the set-up of `export-misses-a-lost-commit`: an exporter that started beside three paused edges kept timing out on them. It had passed in the three runs before, and had once timed out before this work. The case is unchanged, and the cause is not traced.
+No cold run with browsers has been timed. `--quick`, a run on two cores and all the controls have not been played with the code of storage version 11.

@@ -12,13 +12,16 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 | 39, 48 to 56, 66, 67: phones | 48 to 54; 39 within a boot; 66 and 67 for copied files and booted images; 67 for unseen rollbacks, whose loss is forced; 20 and 74 for phones | 55, 56; 67 for a running clone | [phones](bugs/what-a-phone-keeps.md), [going back](bugs/phones-that-go-back.md) |
 | 57 to 64: order and tokens | 57 to 61, but for a stamp's own totals; 62, for a token's last 64 adds; a token after a restore with the witness | 58 for a stamp's own totals; 63, 64 | [ties](ties.md) |
 | 65, 68 to 74: copies and old machines | 65, 69 to 73; 68 by `rescue`; 74 | What old machines fold, if seals differ | [files](bugs/files-and-copies.md) |
-| 75 to 80, 83: pacts and seals | 75 to 78, 83 | 79, 80, which are argued to be forced by the pact | [third copy](bugs/gaps-of-the-third-copy.md) |
+| 75 to 80, 83: pacts and seals | 75 to 78, 83 | 79 within the retained log, and 80, which a check found not forced | [third copy](bugs/gaps-of-the-third-copy.md) |
 | 84 to 94: old programs | 93. The rest end with [the oldest release](oldest-release.md) | | |
 | The 18 cases, and the console's four wrong answers | All | | also [admission](admission-and-large-jobs.md) |
 
-Two independent attempts to break the fixes found no regression, and two losses that `c662031f` has too. Both are open, with no cure tried:
+Two independent attempts to break the fixes found no regression, and two losses that `c662031f` has too. Both are now fixed:
 `phone-restored-in-place-loses-safe-writes` and `retired-sender-takes-its-held-rows-along`. They did not try old machines after a restore, read tokens, or slow links and disks.
 A third check recorded 24 histories of three to seven edges, on seeds chosen beforehand: splits, lost and old disks, and three rolling upgrades. All held 107 promises, over 76,870 writes. It left out seals, the export and power cuts.
+
+A fourth check recorded 35 histories of three to twelve edges, eight of them rolling upgrades, and played about 50 directed runs. It saw no panic, doubling or backward read. It found six bugs, which `c662031f` has too, and each has its case:
+one loss on a restored phone, one sync that is falsely current, two of order, and two of rights. It ran before the last changes to "current", to healings and to restores, and left out browsers, connectors, slices and days.
 
 ## Which are forced
 
@@ -45,6 +48,10 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 
 ## Tests that are still owed
 
-- The model test of a phone's whole life, and the holes through which 21 planted bugs survived.
+- Eleven planted bugs still survive. Most of those that were lately added or moved only compile, and have not been played.
+- The simulator's random histories make no commits in order, and since edges start on an assumed file, none has a wiped edge that kept its rules. A review of the changed tests called the second weaker.
+- `phone-carries-an-edit-past-its-token` accepts a sync whether or not it is current, and the script of an early total over HTTP wipes at 1,000 ms, where it did at 300. The same review asks for both back.
+- A history with two lost disks, in which a list lacked a safe count, did not show again in about 1,650. It is not reproduced, and so not known to be fixed.
+- No check has judged these stops forced: a token adds up only for its last 64 adds; a stamp that rests on absent edits shows its adds first; devices may get the parts of a saved write apart; a copy may deliver a refused write before its ledger has heard of the refusal.
 - The replay of `c662031f`'s transcripts supplies empty answers to a check's new inquiries, so it does not show that such an edge answers them.
 - No test shows that `status` tells two builds apart, or that an upgraded follower resumes from its slot.
