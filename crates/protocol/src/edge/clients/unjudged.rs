@@ -63,20 +63,19 @@ fn old_rules_key() -> Vec<u8> {
 
 impl Unjudged {
     pub fn open(disk: &mut dyn Storage) -> Result<Self, OpenError> {
-        let (mut keys, mut is_sound) = (BTreeSet::new(), true);
-        disk.scan(&prefix(), &mut |key, record| {
-            is_sound &= stored::decode::<Record>(record).is_ok();
+        let mut keys = BTreeSet::new();
+        stored::load_each(&prefix(), "unjudged upload", disk, |key, record| {
             keys.insert(key.to_vec());
-        });
-        let flag = disk.get(&old_rules_key()).map_or(Ok(false), |it| stored::decode(&it));
-        let flag = flag.ok().filter(|_| is_sound);
-        let may_have_old_rules = flag.ok_or(OpenError::Damaged("unjudged upload"))?;
+            stored::decode::<Record>(record).ok().map(drop)
+        })?;
+        let may_have_old_rules =
+            stored::load(&old_rules_key(), "note of old rules", disk)?.unwrap_or(false);
         Ok(Self { is_holding: false, may_have_old_rules, keys })
     }
 
     pub fn set_old_rules(&mut self, may_be_old: bool, disk: &mut dyn Storage) {
         match (std::mem::replace(&mut self.may_have_old_rules, may_be_old), may_be_old) {
-            (false, true) => disk.put(&old_rules_key(), &[1]),
+            (false, true) => disk.put(&old_rules_key(), &stored::encode(&true)),
             (true, false) => disk.delete(&old_rules_key()),
             _ => {}
         }
