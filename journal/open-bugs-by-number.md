@@ -55,3 +55,19 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 - No check has judged these stops forced: a token adds up only for its last 64 adds; a stamp that rests on absent edits shows its adds first; devices may get the parts of a saved write apart; a copy may deliver a refused write before its ledger has heard of the refusal.
 - The replay of `c662031f`'s transcripts supplies empty answers to a check's new inquiries, so it does not show that such an edge answers them.
 - No test shows that `status` tells two builds apart, or that an upgraded follower resumes from its slot.
+
+## Written, and not merged
+
+None of these has passed CI.
+
+| Branch | What | State |
+|---|---|---|
+| `rows` | Devices insert, update and delete rows, from the command line and Rust, under policies | Its own tests pass, and 480 simulated histories. No SDK, export or days, and no benchmark |
+| `twins` | 79 within the retained log, and 80 with fewer than three disks ever lost | Its last edits were never compiled. Its guards against doubling are not shown to work, and reading finds one doubling |
+| `phones` | A restored backup of `c662031f` | See its journal |
+| `keeper` | Two old keepers after `stop-waiting`, and held uploads of a revoked phone | See its journal |
+| `current` | 17: a peer's questions named ever newer edits, so each answer came too early. The worst wait fell from 97 s to 19. Also the mends of tests that are owed above, and part of 58 | 17 passes in the simulator. The part of 58 has never been compiled |
+| `order` | The two cases of order: a heard total met a token without its batch, and tokens were joined only for a safe reply | Never compiled |
+| `machines` | A merge of old machines with a seal, or only a third copy | Never compiled |
+
+After `restore --all`, keepers log what they fold until `cluster finish-restore`. `restore` and `status` say so, but no alert does.
