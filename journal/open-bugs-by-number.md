@@ -52,6 +52,9 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 - The simulator's random histories make no commits in order, and since edges start on an assumed file, none has a wiped edge that kept its rules. A review of the changed tests called the second weaker.
 - `phone-carries-an-edit-past-its-token` accepts a sync whether or not it is current, and the script of an early total over HTTP wipes at 1,000 ms, where it did at 300. The same review asks for both back.
 - A history with two lost disks, in which a list lacked a safe count, did not show again in about 1,650. It is not reproduced, and so not known to be fixed.
+- The story of a ledger that is lost before it has published now expects a restored backup to be in doubt. A check agreed, and asks for the old assertion with the witness on another volume, and for no reset. It also notes that this doubt keeps later syncs from being safe until it is discarded.
+- The operator of a phone's random life no longer waits for "safe", since an edge withheld that for minutes in two seeds. That is untraced, and the change has had no check.
+- A device's write now takes a second fsync, whose cost has not been measured.
 - No check has judged these stops forced: a token adds up only for its last 64 adds; a stamp that rests on absent edits shows its adds first; devices may get the parts of a saved write apart; a copy may deliver a refused write before its ledger has heard of the refusal.
 - The replay of `c662031f`'s transcripts supplies empty answers to a check's new inquiries, so it does not show that such an edge answers them.
 - No test shows that `status` tells two builds apart, or that an upgraded follower resumes from its slot.
@@ -64,8 +67,8 @@ None of these has passed CI.
 |---|---|---|
 | `rows` | Devices insert, update and delete rows, from the command line and Rust, under policies | Its own tests pass, and 480 simulated histories. No SDK, export or days, and no benchmark |
 | `twins` | 79 within the retained log, and 80 with fewer than three disks ever lost | Its last edits were never compiled. Its guards against doubling are not shown to work, and reading finds one doubling |
-| `phones` | A restored backup of `c662031f` | See its journal |
-| `keeper` | Two old keepers after `stop-waiting`, and held uploads of a revoked phone | See its journal |
+| `phones` | A restored backup of `c662031f` | Never compiled |
+| `keeper` | Two old keepers after `stop-waiting`, and held uploads of a revoked phone | Its scripts pass in the simulator. No case has been played, and the parts outside `protocol` were never compiled |
 | `current` | 17: a peer's questions named ever newer edits, so each answer came too early. The worst wait fell from 97 s to 19. Also the mends of tests that are owed above, and part of 58 | 17 passes in the simulator. The part of 58 has never been compiled |
 | `order` | The two cases of order: a heard total met a token without its batch, and tokens were joined only for a safe reply | Never compiled |
 | `machines` | A merge of old machines with a seal, or only a third copy | Never compiled |
