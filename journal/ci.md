@@ -83,6 +83,8 @@ On a disk, as root, those same tests passed on two cores: `timed` in 598 s, the 
 | Cold, on a fresh machine, before the JavaScript SDK | 32 | 15 min 36 s | `export-misses-a-lost-commit`, whose [cause is fixed](connectors-that-guessed.md#a-second-pass) |
 | With browsers, and the release build all but done | 26 | 15 min 2 s | A path of the simulator that one history in 300 had reached by chance. Twenty more histories now aim at it |
 | With browsers, dependencies built | 28 | About 16 min | Held uploads were read without being decoded, so damage went unreported. One of those twenty histories called a clone's write safe. A story expected "safe" of a restored backup, which is now in doubt. A rebuild during the run broke one test |
+| The same, mended | 30 | 16 min 24 s | The mend decoded a note that was stored without its tag, so an edge did not restart |
+| The same, mended again, with `protocol` and all above it rebuilt | 31 | 13 min 52 s | Nothing |
 
 The cases take about 11,700 core-seconds, at a sixth of their cores. To pair light ones would save perhaps 100 s, and was not tried, since a verdict would then depend on its neighbour.
 
