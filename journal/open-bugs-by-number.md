@@ -55,6 +55,8 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 - The story of a ledger that is lost before it has published now expects a restored backup to be in doubt. A check agreed, and asks for the old assertion with the witness on another volume, and for no reset. It also notes that this doubt keeps later syncs from being safe until it is discarded.
 - The operator of a phone's random life no longer waits for "safe", since an edge withheld that for minutes in two seeds. That is untraced, and the change has had no check.
 - A device's write now takes a second fsync, whose cost has not been measured.
+- A new test of a healing's cost failed once detours were merged, at 6.4 whole vectors an edge where it allowed five. It was left out, and is no expected failure.
+- `an_edge_takes_no_batch_until_it_has_heard_the_rules…` went with the first cure of 29, and `a_restart_does_not_forget_that_a_bound_may_hide_adds` after the promises about splits were restated. The latest review of changed tests covered neither.
 - No check has judged these stops forced: a token adds up only for its last 64 adds; a stamp that rests on absent edits shows its adds first; devices may get the parts of a saved write apart; a copy may deliver a refused write before its ledger has heard of the refusal.
 - The replay of `c662031f`'s transcripts supplies empty answers to a check's new inquiries, so it does not show that such an edge answers them.
 - No test shows that `status` tells two builds apart, or that an upgraded follower resumes from its slot.
