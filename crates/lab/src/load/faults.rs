@@ -64,18 +64,19 @@ pub async fn play(run: Arc<Run>, start: Start) -> anyhow::Result<Option<Instant>
                 backups.insert(index, spawn_blocking(back_up).await??);
             }
             Step::Inject => {
-                let backup = backups.remove(&index);
+                let (backup, began) = (backups.remove(&index), start.at.elapsed());
                 if planned.kind == FaultKind::Destroy {
                     let (dead, end) = (planned.edges.clone(), start.plus(run.plan.duration_s()));
                     tokio::spawn(super::repairs::time(run.clone(), dead, end));
                 }
                 let injected = spawn_blocking(move || inject(&shared, planned, backup)).await?;
-                in_force.extend(injected.map(|injected| (index, injected)));
+                in_force.extend(injected.map(|injected| (index, (injected, began))));
             }
             Step::Heal => {
-                let Some(injected) = in_force.remove(&index) else { continue };
+                let Some((injected, began)) = in_force.remove(&index) else { continue };
                 let started = spawn_blocking(move || shared.cluster.heal(injected)).await??;
                 healed_at = Some(Instant::now());
+                run.score.totals().faults.spans.push(began..start.at.elapsed());
                 for edge in started {
                     tokio::spawn(time_first_answer(run.clone(), edge, planned.kind));
                 }

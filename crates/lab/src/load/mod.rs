@@ -27,6 +27,7 @@ pub mod score;
 pub mod settle;
 mod targeting;
 mod timeline;
+pub mod timing;
 pub mod watch;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};

@@ -94,7 +94,11 @@ pub async fn load(run: &Arc<Run>, phones: Vec<Phone>) -> anyhow::Result<Played> 
     for place in 0..agenda.phones.len() {
         let Some(phone) = &agenda.phones[place] else { continue };
         let planned = run.plan.phone(phone.id());
-        run.score.totals().cohorts[planned.cohort].due += planned.syncs.len() as u64;
+        let totals = &mut *run.score.totals();
+        totals.cohorts[planned.cohort].due += planned.syncs.len() as u64;
+        for sync in &planned.syncs {
+            totals.due.record(Duration::from_secs_f64(run.plan.stretch() * sync.due_s.max(0.0)));
+        }
         if let Some(first) = planned.syncs.first() {
             agenda.enter(run, place as u32, first, Duration::ZERO);
         }
@@ -174,13 +178,13 @@ async fn take_turn(
     let Outcome::Finished(at, link) = phone.sync(&run, &sync, errand).await? else {
         return Ok(None);
     };
-    let (wait, totals) = (at - due_at, &mut *run.score.totals());
+    let timing = phone.timing(&link, start.at, due_at, at);
+    let (wait, totals) = (timing.wait, &mut *run.score.totals());
     totals.recent_waits.record(wait);
-    totals
-        .slow_syncs
-        .record(due_at - start.at, wait.saturating_sub(link.own_time().unwrap_or_default()));
+    totals.slow_syncs.record(timing.due, wait.saturating_sub(timing.link_time));
     let score = &mut totals.cohorts[planned.cohort];
     score.finish(wait, &link.meter);
+    score.timings.record(&timing);
     if let Some(own_time) = link.own_time() {
         score.over_link.record(wait.div_f64(own_time.as_secs_f64()));
     }

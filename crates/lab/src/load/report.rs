@@ -13,9 +13,10 @@ use super::{
     cluster::Usage,
     play::Start,
     run::Run,
-    score::{CohortScore, Totals, Waits, by_cause},
+    score::{CohortScore, Totals, Waits, by_cause, by_kind},
     settle::Settled,
     timeline::{self, Period},
+    timing::{Stalls, TimingReport},
     watch::Watch,
 };
 use crate::workload::FaultKind;
@@ -39,7 +40,11 @@ pub struct Report {
     frontiers: usize,
     syncs_due: u64,
     syncs_finished: u64,
-    retries: BTreeMap<&'static str, u64>,
+    #[serde(flatten)]
+    timing: TimingReport,
+    retries: BTreeMap<String, u64>,
+    /// The same, in more detail.
+    retry_causes: BTreeMap<String, u64>,
     refusals: u64,
     uploads_after_receipt: u64,
     wrong_answers: u64,
@@ -73,6 +78,8 @@ pub struct Report {
     agree_after_faults_s: Option<f64>,
     /// From the last fault's end until waits were back to normal, for good.
     waits_recovered_s: Option<f64>,
+    #[serde(flatten)]
+    stalls: Stalls,
     edge_rss_max_mb: Option<f64>,
     /// During the load: resident, plus the kernel's memory for its sockets.
     edge_memory_max_mb: Option<f64>,
@@ -117,6 +124,8 @@ pub struct CohortReport {
     wait_over_link_p99: Option<f64>,
     bytes_down_mean: Option<f64>,
     bytes_up_mean: Option<f64>,
+    #[serde(flatten)]
+    timing: TimingReport,
 }
 
 impl Report {
@@ -139,6 +148,7 @@ impl Report {
         let edge_cpu_s = settled.cpu_s - start.cpu_s;
         let rss_bytes = run.cluster.usage().map(|edge| edge.rss_peak_bytes).max();
         let cohorts = run.plan.cohorts().zip(&totals.cohorts);
+        let timings = CohortScore::all_timings(&totals.cohorts);
         Self {
             passed: totals.wrong_answers + totals.backward_reads == 0
                 && settled.miscount == Some(Default::default())
@@ -154,7 +164,9 @@ impl Report {
             frontiers: totals.frontiers,
             syncs_due,
             syncs_finished,
-            retries: totals.retries.clone(),
+            timing: TimingReport::new(&timings, syncs_due),
+            retries: by_kind(&totals.retries),
+            retry_causes: totals.retries.clone(),
             refusals: totals.refusals,
             uploads_after_receipt: totals.uploads_after_receipt,
             wrong_answers: totals.wrong_answers,
@@ -187,6 +199,7 @@ impl Report {
             waits_recovered_s: healed_at
                 .and_then(|at| totals.slow_syncs.recovery_after(at - start.at))
                 .map(|time| time.as_secs_f64()),
+            stalls: Stalls::new(&totals.due, &timings, &totals.faults.spans),
             edge_rss_max_mb: rss_bytes.map(|bytes| bytes as f64 / 1e6),
             edge_memory_max_mb: totals.sizes.map(|sizes| sizes.edge_memory_mb),
             edge_packs_max_mb: totals.sizes.map(|sizes| sizes.edge_packs_mb),
@@ -235,6 +248,7 @@ impl CohortReport {
             wait_over_link_p99: score.over_link.quantile_ms(0.99).map(|ms| ms / 1000.0),
             bytes_down_mean: ratio(score.down_bytes, score.waits.count() as f64),
             bytes_up_mean: ratio(score.up_bytes, score.waits.count() as f64),
+            timing: TimingReport::new(&score.timings, score.due),
         }
     }
 }
@@ -293,7 +307,7 @@ impl fmt::Display for Report {
             writeln!(f, "The disks were in memory, where fsync is free")?;
         }
         writeln!(f)?;
-        CohortReport::table(f, &self.cohorts)?;
+        CohortReport::tables(f, &self.cohorts, &self.timing)?;
         timeline::table(f, &self.timeline)?;
         row(f, "mean/max", Phase::HEAD.map(String::from))?;
         for name in ["history", "load", "idle"] {
@@ -330,7 +344,12 @@ pub fn row<const N: usize>(
 }
 
 impl CohortReport {
-    pub fn table(f: &mut fmt::Formatter<'_>, cohorts: &BTreeMap<String, Self>) -> fmt::Result {
+    /// Prints each cohort's figures, and the times of `all` together.
+    pub fn tables(
+        f: &mut fmt::Formatter<'_>,
+        cohorts: &BTreeMap<String, Self>,
+        all: &TimingReport,
+    ) -> fmt::Result {
         let head = [
             "due",
             "finished",
@@ -344,7 +363,10 @@ impl CohortReport {
         ];
         row(f, "cohort", head.map(String::from))?;
         cohorts.iter().try_for_each(|(name, cohort)| row(f, name, cohort.cells()))?;
-        writeln!(f)
+        writeln!(f)?;
+        let mut timings = Vec::from_iter(cohorts.iter().map(|(name, it)| (&**name, &it.timing)));
+        timings.extend((cohorts.len() > 1).then_some(("all", all)));
+        TimingReport::tables(f, &timings)
     }
 
     fn cells(&self) -> [String; 9] {
@@ -363,7 +385,7 @@ impl CohortReport {
 }
 
 impl Report {
-    fn lines(&self) -> [(&'static str, String); 19] {
+    fn lines(&self) -> [(&'static str, String); 20] {
         let Self { edge_cpu_s, caps_reached, impressions_past_cap, wrong_answers, .. } = self;
         let Self { edits_accepted, edits_refused, edits_unanswered, backward_reads, .. } = self;
         let count = |count: Option<u64>| shown(count.map(|count| count as f64), 0);
@@ -381,7 +403,7 @@ impl Report {
         [
             ("syncs per CPU-s", format!("{} ({edge_cpu_s:.1} s)", shown(self.syncs_per_cpu_s, 0))),
             ("cache", self.cache()),
-            ("retries", by_cause(&self.retries)),
+            ("retries", by_cause(&self.retry_causes)),
             ("refusals", format!("{} syncs", self.refusals)),
             (
                 "uploaded again",
@@ -406,6 +428,7 @@ impl Report {
                 ),
             ),
             ("faults", self.faults()),
+            ("after a healing", self.stalls.to_string()),
             ("the tool", self.tool.to_string()),
             ("answers", format!("{wrong_answers} wrong, {backward_reads} backward")),
             ("impressions", format!("{} lost, {} doubled", count(self.lost), count(self.doubled))),

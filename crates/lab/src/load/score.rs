@@ -1,15 +1,20 @@
 //! What has been measured and found so far.
 
-use std::{collections::BTreeMap, fmt::Display, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::BTreeMap, fmt::Display, ops::Range, sync::atomic::Ordering::Relaxed,
+    time::Duration,
+};
 
 use hdrhistogram::Histogram;
 use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
 
 use super::{
     link::Meter,
     recovery::SlowSyncs,
     report::ratio,
     timeline::{Period, Sizes},
+    timing::{Arrivals, Timings},
 };
 use crate::workload::{FaultKind, Plan};
 
@@ -31,10 +36,12 @@ pub struct Totals {
     pub held_back: Waits,
     pub faults: FaultScore,
     pub(super) slow_syncs: SlowSyncs,
+    /// When the load's syncs are due.
+    pub due: Arrivals,
     pub wrong_answers: u64,
     pub backward_reads: u64,
-    /// Attempts that failed and were tried again, by cause.
-    pub retries: BTreeMap<&'static str, u64>,
+    /// Attempts that failed and were tried again, by cause: a kind, and perhaps ": " and a detail.
+    pub retries: BTreeMap<String, u64>,
     /// Syncs of the load that an edge told, at least once, to come back later.
     pub refusals: u64,
     /// Light phones' batches that were sent again, though the reply with their receipt had begun.
@@ -61,6 +68,7 @@ pub struct CohortScore {
     pub pack_bytes: u64,
     /// Each wait over its link's own time, as that many seconds.
     pub over_link: Waits,
+    pub timings: Timings,
 }
 
 #[derive(Default)]
@@ -75,6 +83,8 @@ pub struct EditScore {
 pub struct FaultScore {
     pub injected: BTreeMap<FaultKind, u64>,
     pub skipped: u64,
+    /// From when each was injected until it had been healed, counted from the start of the load.
+    pub spans: Vec<Range<Duration>>,
     /// The longest that an edge took from its start to its first answer, by what had stopped it.
     pub first_answer_s: BTreeMap<FaultKind, f64>,
     /// How long each repair that came due took. `None` until it has ended.
@@ -82,8 +92,13 @@ pub struct FaultScore {
 }
 
 /// Durations, to three digits.
-#[derive(Clone)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(into = "SavedWaits", from = "SavedWaits")]
 pub struct Waits(Histogram<u64>);
+
+/// Each duration's distance from the one before, and how often it came.
+#[derive(Serialize, Deserialize)]
+struct SavedWaits(Vec<(u64, u64)>);
 
 impl Score {
     pub fn new(plan: &Plan) -> Self {
@@ -96,8 +111,8 @@ impl Score {
     }
 
     /// Counts something that failed and is tried again.
-    pub fn retry(&self, cause: &'static str) {
-        *self.totals().retries.entry(cause).or_default() += 1;
+    pub fn retry(&self, cause: impl Display) {
+        *self.totals().retries.entry(cause.to_string()).or_default() += 1;
     }
 
     /// Counts a wrong answer, given to `reader`.
@@ -164,7 +179,24 @@ pub fn by_cause(retries: &BTreeMap<impl Display, impl Display>) -> String {
     causes.reduce(|all, next| format!("{all}, {next}")).unwrap_or("none".into())
 }
 
+/// The retries without the details of their causes.
+pub fn by_kind(retries: &BTreeMap<String, u64>) -> BTreeMap<String, u64> {
+    let mut kinds = BTreeMap::new();
+    for (cause, count) in retries {
+        let kind = cause.split_once(": ").map_or(&**cause, |(kind, _)| kind);
+        *kinds.entry(kind.to_owned()).or_default() += count;
+    }
+    kinds
+}
+
 impl CohortScore {
+    /// The times of all these cohorts' syncs.
+    pub fn all_timings(cohorts: &[Self]) -> Timings {
+        let mut all = Timings::default();
+        cohorts.iter().for_each(|cohort| all.add(&cohort.timings));
+        all
+    }
+
     pub fn finish(&mut self, wait: Duration, meter: &Meter) {
         self.waits.record(wait);
         self.down_bytes += meter.down.load(Relaxed);
@@ -191,6 +223,28 @@ impl Waits {
     /// `None` if there are none.
     pub fn quantile_ms(&self, quantile: f64) -> Option<f64> {
         (!self.0.is_empty()).then(|| self.0.value_at_quantile(quantile) as f64 / 1000.0)
+    }
+}
+
+impl From<Waits> for SavedWaits {
+    fn from(waits: Waits) -> Self {
+        let mut last_us = 0;
+        let steps = waits.0.iter_recorded().map(|it| {
+            let us = it.value_iterated_to();
+            (us - std::mem::replace(&mut last_us, us), it.count_at_value())
+        });
+        Self(steps.collect())
+    }
+}
+
+impl From<SavedWaits> for Waits {
+    fn from(saved: SavedWaits) -> Self {
+        let (mut waits, mut us) = (Self::default(), 0);
+        for (step_us, count) in saved.0 {
+            us += step_us;
+            waits.0.record_n(us, count).expect("the histogram grows to fit");
+        }
+        waits
     }
 }
 

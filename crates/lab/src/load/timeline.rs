@@ -15,7 +15,7 @@ use super::{
     play::Start,
     report::{row, shown},
     run::Run,
-    score::by_cause,
+    score::{by_cause, by_kind},
 };
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
@@ -106,7 +106,7 @@ pub async fn show_progress(run: &Arc<Run>, start: Start) -> Infallible {
             totals.syncs_due(),
             shown(wait_p99_ms, 0),
             totals.wrong_answers,
-            by_cause(&totals.retries),
+            by_cause(&by_kind(&totals.retries)),
             if totals.tool_is_the_limit() { "; THE TOOL IS BEHIND" } else { "" },
         );
         if waits.count() > 0 {

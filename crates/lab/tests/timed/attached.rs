@@ -229,7 +229,10 @@ fn an_honest_run_passes_and_each_doctored_record_of_it_fails() {
     assert_eq!(report["passed"], true, "{report}");
     assert_eq!(report["real_phones"], 6);
     assert!(report["removal_lag_calm_p99_ms"].is_number());
-    for figure in ["/syncs_finished", "/cap_lag_p99_ms", "/cohorts/returns/bytes_down_mean"] {
+    assert_eq!(report["ended_current_share"], 1.0);
+    let times = ["/safe_wait_p99_ms", "/typical_ms/connect", "/cohorts/returns/slowest_ms/request"];
+    let figures = ["/syncs_finished", "/cap_lag_p99_ms", "/cohorts/returns/bytes_down_mean"];
+    for figure in figures.into_iter().chain(times) {
         assert!(report.pointer(figure).unwrap().as_f64() > Some(0.0), "{figure}");
     }
 

@@ -65,7 +65,8 @@ fn a_small_run_passes_and_measures_everything() {
     let figures = "syncs_per_cpu_s cap_lag_p99_ms agree_s edge_rss_max_mb gossip_bytes_per_edge_s \
                    edge_disk_max_mb removal_lag_p99_ms phases/load/pss_mb/max tool/cpu_ms_per_sync \
                    cohorts/returns/wait_p50_ms cohorts/returns/wait_p99_ms \
-                   cohorts/installs/bytes_down_mean cohorts/returns/bytes_up_mean";
+                   cohorts/installs/bytes_down_mean cohorts/returns/bytes_up_mean \
+                   safe_wait_p99_ms typical_ms/connect cohorts/returns/slowest_ms/request";
     for figure in figures.split(' ') {
         assert!(report.pointer(&format!("/{figure}")).unwrap().as_f64() > Some(0.0), "{figure}");
     }
@@ -86,6 +87,7 @@ fn a_run_over_slow_links_that_drop_passes_and_no_phone_outruns_its_link() {
     assert_eq!(report["passed"], true, "{report}");
     assert!(report["edge_memory_max_mb"].as_f64() > Some(1.0) && report["refusals"].is_number());
     assert!(report["retries"]["connection"].as_u64() > Some(0), "light phones were cut");
+    assert!(report["retry_causes"]["connection: request"].as_u64() > Some(0), "{report}");
     assert!(report["retries"]["real phone"].as_u64() > Some(0), "real phones were cut");
     // Of the four round trips in the link's own time, no sync can save more than one.
     assert!(report["cohorts"]["steady"]["wait_over_link_p50"].as_f64() > Some(0.75), "{report}");

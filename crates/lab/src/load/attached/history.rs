@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 
 pub use super::share::{Terms, first_list};
 use crate::{
-    load::model::{List, Tables},
+    load::{
+        model::{List, Tables},
+        timing::Timings,
+    },
     workload::{CampaignId, PayloadId, PhoneId},
 };
 
@@ -28,6 +31,8 @@ pub struct History {
     pub events: Vec<(i64, Event)>,
     /// By cohort, the bytes that finished syncs received and sent.
     pub bytes: BTreeMap<usize, [u64; 2]>,
+    /// By cohort, their times.
+    pub timings: BTreeMap<usize, Timings>,
 }
 
 /// What a machine knows before the load.

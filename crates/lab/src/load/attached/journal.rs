@@ -21,7 +21,7 @@ use super::{
     history::{Changes, Event, History},
     machine::Settings,
 };
-use crate::load::model::List;
+use crate::load::{model::List, timing::Timing};
 
 const FILE: &str = "journal";
 const HISTORY_FILE: &str = "history";
@@ -40,15 +40,15 @@ struct Tail {
     list: List,
 }
 
-/// One record of the file. Only events and sums of bytes go into the history.
+/// One record of the file. Only events and sums go into the history.
 #[derive(Serialize, Deserialize)]
 pub enum Entry {
     /// When the load starts, in Unix time.
     Start { unix_ms: i64 },
     /// When a light phone's batch is sent, this has its outbox too.
     Event { at_ms: i64, event: Event, outbox: Option<Vec<u8>> },
-    /// What a finished sync received and sent.
-    Spent { cohort: usize, bytes: [u64; 2] },
+    /// What a finished sync received and sent, and how long it took.
+    Spent { cohort: usize, bytes: [u64; 2], timing: Timing },
 }
 
 impl Journal {
@@ -90,11 +90,13 @@ impl Journal {
     pub fn pack(dir: &Path) -> anyhow::Result<()> {
         let (header, (entries, _)) = (Settings::load(dir)?.header, read(dir)?);
         let start_ms = recorded_start_ms(&entries).context("nothing has been played")?;
-        let mut history = History { header, start_ms, events: vec![], bytes: BTreeMap::new() };
+        let (bytes, timings) = (BTreeMap::new(), BTreeMap::new());
+        let mut history = History { header, start_ms, events: vec![], bytes, timings };
         for entry in entries {
             match entry {
                 Entry::Event { at_ms, event, .. } => history.events.push((at_ms, event)),
-                Entry::Spent { cohort, bytes: [down, up] } => {
+                Entry::Spent { cohort, bytes: [down, up], timing } => {
+                    history.timings.entry(cohort).or_default().record(&timing);
                     let sums = history.bytes.entry(cohort).or_default();
                     *sums = [sums[0] + down, sums[1] + up];
                 }

@@ -89,8 +89,7 @@ fn note_score(player: &Player, kept: &AtomicUsize) {
     let mut totals = player.machine.run.score.totals();
     let mut findings = std::mem::take(&mut totals.findings);
     findings.truncate(FINDINGS_MAX.saturating_sub(kept.fetch_add(findings.len(), Relaxed)));
-    let retries = std::mem::take(&mut totals.retries).into_iter();
-    let retries = Vec::from_iter(retries.map(|(cause, count)| (cause.to_owned(), count)));
+    let retries = Vec::from_iter(std::mem::take(&mut totals.retries));
     let wrong = std::mem::take(&mut totals.wrong_answers);
     if wrong > 0 || !retries.is_empty() {
         player.journal.note(Event::Scored(Box::new(Scored { wrong, findings, retries })));

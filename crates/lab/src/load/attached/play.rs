@@ -197,6 +197,7 @@ impl Player {
         };
         let Synced { list, tries, link } =
             phone.finish(run, &sync, record).await?.context("it gave up")?;
+        let timing = phone.timing(&link, self.journal.at(0.0), errand.due_at, Instant::now());
         let ago = |(edge, at, answered): (_, Instant, _)| Try {
             edge,
             ago_ms: at.elapsed().as_millis() as u32,
@@ -205,7 +206,8 @@ impl Player {
         let tries = tries.into_iter().map(ago).collect();
         self.journal.note_list(&list, |list| Event::Finished { sync: index, tries, list });
         let bytes = [link.meter.down.load(Relaxed), link.meter.up.load(Relaxed)];
-        self.journal.append(&Entry::Spent { cohort: run.plan.cohort_of(sync.phone), bytes });
+        let cohort = run.plan.cohort_of(sync.phone);
+        self.journal.append(&Entry::Spent { cohort, bytes, timing });
         Ok(())
     }
 

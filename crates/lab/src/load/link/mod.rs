@@ -30,6 +30,7 @@ use tokio_util::{
 };
 
 use self::paced::Paced;
+use super::timing::Stopwatch;
 use crate::workload::{Cuts, PlannedLink};
 
 /// What a phone may buffer beyond a round trip's bytes.
@@ -43,6 +44,8 @@ const RELAY_BYTES: usize = 32 << 10;
 pub struct Link {
     /// What has crossed it.
     pub meter: Meter,
+    /// Where the sync's time has gone.
+    pub watch: Stopwatch,
     /// Whether an edge has said to come back later.
     pub was_refused: AtomicBool,
     /// Set when the head of a successful reply arrives.

@@ -12,7 +12,7 @@ use driftwood_protocol::{
 use hyper::Uri;
 
 use super::{
-    Attempt, Errand, Fetched, Setback, StaleList,
+    Attempt, CATCHING_UP, Errand, Fetched, NOT_SAFE, Setback, StaleList,
     bits::digest,
     holding::{Holding, Spares},
     merging::{Reader, Received, open_part},
@@ -28,6 +28,7 @@ use crate::{
         model::{Floor, List, Wrong},
         run::Run,
         sabotage::Sabotage,
+        timing::Part,
     },
     workload::{CampaignId, PhoneId, PlannedSync},
 };
@@ -144,7 +145,7 @@ impl Light {
         let mut deliveries = disk.outbox.deliveries();
         let mut pack_chances = PACKS_GIVEN_UP_MAX;
         let mut unreflected = sync.unreflected(run, *home, &disk.outbox);
-        let mut is_stale = false;
+        let (mut is_stale, watch) = (false, &attempt.link.watch);
         let fetched = loop {
             attempt.reconnect(run, &mut connection).await?;
             let mut request = sync.request(run, *home, &disk.outbox, &mut deliveries);
@@ -160,6 +161,7 @@ impl Light {
             let oldest_floor = run.model.floor();
             let body = Some(("application/octet-stream", body));
             let call = Call { path: "/v1/device/sync", token: &token, body };
+            watch.begin(Part::Request);
             let (head, reply) = connection.respond(call).await?.into_parts();
             let reply = connection.collect_some(reply).await;
             if attempt.lose_reply {
@@ -176,8 +178,12 @@ impl Light {
                     return Err(error.into());
                 }
             };
+            watch.begin(Part::Phone);
             let reply = read_reply(&request, &reply)?;
             deliveries = note_receipts(&mut disk.outbox, deliveries, &reply)?;
+            if disk.outbox.is_safe() {
+                watch.note_safe();
+            }
             if !reply.pieces.is_empty() && sync.sync.cut_reply && !sync.was_cut {
                 sync.was_cut = true;
                 return Err(Setback::ReplyLost);
@@ -194,12 +200,18 @@ impl Light {
                     let cache = head.headers.get("packs-at");
                     let cache = cache.and_then(|url| Uri::try_from(url.as_bytes()).ok());
                     let take = |fetch: &mut Fetch, part: &[u8]| {
-                        download.receive_part(run, sync, view, fetch, part, floor.clone())
+                        watch.begin(Part::Phone);
+                        let taken =
+                            download.receive_part(run, sync, view, fetch, part, floor.clone());
+                        watch.begin(Part::Pack);
+                        taken
                     };
+                    watch.begin(Part::Pack);
                     let transfer = Transfer::new(run, attempt, &mut connection, &mut fetch, take);
                     if !transfer.finish(cache.as_ref()).await? {
                         pack_chances -= 1;
                     }
+                    watch.begin(Part::Phone);
                     piece = fetch.tail(download.download_state.request());
                 }
                 if let Some(piece) = piece {
@@ -209,26 +221,32 @@ impl Light {
                     };
                 }
             }
+            if fetched.is_some() {
+                watch.note_list();
+            }
             // As a real phone does, it keeps a list that is not called current, and tries another edge.
             if let Some((list, floor)) = fetched.take_if(|_| reply.may_be_stale || is_stale) {
                 sync.download = Some(Download::of_disk(run, id, disk));
                 let (edge, floor) = (attempt.edge, floor.or_older(oldest_floor));
                 let is_safe = deliveries.is_empty() && disk.outbox.is_safe() && !is_stale;
-                return Err(Setback::NotCurrent(StaleList { edge, list, floor, is_safe }));
+                let why = if reply.may_be_stale { "may be stale" } else { "lacks own updates" };
+                return Err(Setback::NotCurrent(StaleList { edge, list, floor, is_safe }, why));
             }
             // With a resend ahead, the list does not yet reflect the phone's own impressions.
             if deliveries.is_empty() && (fetched.is_some() || only_uploads) {
                 break fetched;
             }
             if deliveries.is_empty() && has_no_list {
-                return Err(Setback::CATCHING_UP);
+                let why =
+                    if reply.catching_up { "edge is behind" } else { "lacks the phone's edits" };
+                return Err(Setback::retry(CATCHING_UP, why, None));
             }
         };
         if only_uploads {
             run.spares.keep(attempt.edge, connection);
         }
         if !disk.outbox.is_safe() {
-            return Err(Setback::NOT_SAFE);
+            return Err(Setback::retry(NOT_SAFE, "one copy", None));
         }
         *open = None;
         Ok(fetched)

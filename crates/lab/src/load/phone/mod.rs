@@ -43,6 +43,7 @@ use super::{
     model::{Floor, Impressions, List, Via, Wrong},
     run::{Run, TOKEN_LIFETIME},
     targeting,
+    timing::{Part, Timing},
 };
 use crate::workload::{CampaignId, PhoneId, PlannedLink, PlannedSync};
 
@@ -90,12 +91,16 @@ struct Attempt<'a> {
 
 impl Attempt<'_> {
     async fn connect(&self, run: &Run) -> Result<Connection, CallError> {
+        let before = self.link.watch.begin(Part::Connect);
         let connecting = run.https.connect(self.edge, self.silence, self.link);
-        if !self.is_hurried {
-            return connecting.await;
-        }
-        let limit = first_connection_limit(self.silence, SILENCE);
-        tokio::time::timeout(limit, connecting).await.unwrap_or(Err(CallError::Silence))
+        let connection = if self.is_hurried {
+            let limit = first_connection_limit(self.silence, SILENCE);
+            tokio::time::timeout(limit, connecting).await.unwrap_or(Err(CallError::Silence))?
+        } else {
+            connecting.await?
+        };
+        self.link.watch.begin(before);
+        Ok(connection)
     }
 
     /// Replaces the attempt's connection if it has closed, as it may while a pack comes over another.
@@ -112,13 +117,21 @@ enum Setback {
     /// The plan said so.
     ReplyLost,
     /// It is worth trying another edge: why, and after how long if the edge said.
-    Retry(&'static str, Option<Duration>),
-    /// The phone keeps the list, and tries another edge.
-    NotCurrent(StaleList),
+    Retry(Cause, Option<Duration>),
+    /// The phone keeps the list, and tries another edge: why the list is not current.
+    NotCurrent(StaleList, &'static str),
     /// No honest edge would answer so.
     Wrong(Wrong),
     /// The tool itself failed.
     Tool(anyhow::Error),
+}
+
+/// Why an attempt is made again.
+#[derive(Clone, Copy)]
+struct Cause {
+    kind: &'static str,
+    /// Without one, the report gives the part of the sync that failed.
+    detail: Option<&'static str>,
 }
 
 /// A list that its edge did not call current. It may be as old as at an edge that a fault has hit,
@@ -179,6 +192,19 @@ impl Phone {
             Kind::Real(real) => real.list(run).await,
             Kind::Process(process) => process.list(run).await,
         }
+    }
+
+    /// The times of a sync over `link`, in a load that began at `start`.
+    pub fn timing(
+        &self,
+        link: &Link,
+        start: Instant,
+        due_at: Instant,
+        finished_at: Instant,
+    ) -> Timing {
+        let timing = link.watch.read(start, due_at - start, finished_at);
+        let parts_us = timing.parts_us.filter(|_| !self.is_real());
+        Timing { link_time: link.own_time().unwrap_or_default(), parts_us, ..timing }
     }
 
     /// Records the sync's impressions, syncs, and checks the list.
@@ -303,12 +329,14 @@ impl Phone {
         self.failover.begin_sync();
         loop {
             note(attempt.edge);
+            link.watch.begin(Part::Phone);
             let result = match &mut self.kind {
                 Kind::Light(light) => light.attempt(run, self.id, &attempt).await,
                 Kind::Real(real) => real.attempt(run, &attempt).await,
                 Kind::Process(process) => process.attempt(run, &attempt).await,
             };
             drop(pass);
+            let last_part = link.watch.begin(Part::BackOff);
             let was_answered = link.was_answered.swap(false, Relaxed);
             let (reached, wait) = match result {
                 Ok(fetched) => {
@@ -322,15 +350,17 @@ impl Phone {
                 }
                 Err(Setback::ReplyLost) => (Reached::Nothing, Duration::ZERO),
                 Err(setback) => {
-                    let (cause, named) = match setback {
+                    link.watch.note_setback();
+                    let (Cause { kind: cause, detail }, named) = match setback {
                         Setback::Retry(cause, named) => (cause, named),
-                        Setback::NotCurrent(stale) => {
+                        Setback::NotCurrent(stale, why) => {
                             judge(stale);
-                            (NOT_CURRENT, None)
+                            (Cause { kind: NOT_CURRENT, detail: Some(why) }, None)
                         }
                         _ => unreachable!("the other arms take the rest"),
                     };
-                    run.score.retry(cause);
+                    run.score
+                        .retry(format_args!("{cause}: {}", detail.unwrap_or(last_part.name())));
                     // A real phone's replies cannot be seen from here.
                     link.was_refused.fetch_or(
                         named.is_some() || [CATCHING_UP, NOT_CURRENT].contains(&cause),
@@ -369,6 +399,7 @@ impl Phone {
             }
             attempt =
                 Attempt { edge: next.into(), lose_reply: false, is_hurried: false, ..attempt };
+            link.watch.begin(Part::Queued);
             pass = self.pass(run, sync, Instant::now()).await;
         }
     }
@@ -433,8 +464,22 @@ impl fmt::Display for Phone {
 }
 
 impl Setback {
-    const NOT_SAFE: Self = Self::Retry(NOT_SAFE, None);
-    const CATCHING_UP: Self = Self::Retry(CATCHING_UP, None);
+    fn retry(kind: &'static str, detail: &'static str, after: Option<Duration>) -> Self {
+        Self::Retry(Cause { kind, detail: Some(detail) }, after)
+    }
+
+    /// What a real phone's attempt comes to, if an edge served it. Its library does not say whether
+    /// it got a list that is not current.
+    fn of_report(link: &Link, safe: bool, current: bool) -> Result<(), Self> {
+        if safe {
+            link.watch.note_safe();
+        }
+        if !current {
+            return Err(Self::retry(CATCHING_UP, "real phone", None));
+        }
+        link.watch.note_list();
+        if safe { Ok(()) } else { Err(Self::retry(NOT_SAFE, "real phone", None)) }
+    }
 
     fn tool(error: impl Into<anyhow::Error>) -> Self {
         Self::Tool(error.into())
@@ -450,18 +495,19 @@ impl From<Wrong> for Setback {
 impl From<CallError> for Setback {
     fn from(error: CallError) -> Self {
         use ErrorCode::*;
-        match error {
-            CallError::Silence => Self::Retry(SILENT, None),
-            CallError::Broken(_) => Self::Retry("connection", None),
-            CallError::Refused { code: Overloaded, retry_after, .. } => {
-                Self::Retry("overloaded", retry_after)
-            }
-            CallError::Refused {
-                code: SlowRequest | CatchingUp | Unavailable | DiskFull,
-                retry_after,
-                ..
-            } => Self::Retry("unavailable", retry_after),
-            refused => Self::Wrong(Wrong(format!("an honest sync was refused: {refused}"))),
+        let of_kind = |kind, after| Self::Retry(Cause { kind, detail: None }, after);
+        let (code, after) = match error {
+            CallError::Silence => return of_kind(SILENT, None),
+            CallError::Broken(_) => return of_kind("connection", None),
+            CallError::Refused { code, retry_after, .. } => (code, retry_after),
+        };
+        match code {
+            Overloaded => of_kind("overloaded", after),
+            SlowRequest => Self::retry("unavailable", "slow request", after),
+            CatchingUp => Self::retry("unavailable", "catching up", after),
+            Unavailable => Self::retry("unavailable", "edge", after),
+            DiskFull => Self::retry("unavailable", "disk full", after),
+            _ => Self::Wrong(Wrong(format!("an honest sync was refused: {error}"))),
         }
     }
 }

@@ -93,17 +93,16 @@ impl Process {
         let floor = run.model.floor_at(attempt.edge);
         self.relay.iter().for_each(|relay| relay.switch_to(attempt.link));
         match self.order(Order::SyncAt(url)).await.map_err(Setback::Tool)? {
-            Tried::Unavailable(retry_after) => Err(Setback::Retry("real phone", retry_after)),
+            Tried::Unavailable(retry_after) => {
+                Err(Setback::retry("real phone", "unavailable", retry_after))
+            }
             Tried::Refused(why) => Err(Wrong(why).into()),
             Tried::Served { safe, current, bytes_down, bytes_up } => {
                 if self.relay.is_none() {
                     attempt.link.count(bytes_down, bytes_up);
                 }
-                match (current, safe) {
-                    (false, _) => Err(Setback::CATCHING_UP),
-                    (true, false) => Err(Setback::NOT_SAFE),
-                    _ => Ok(Some((self.list(run).await.map_err(Setback::Tool)??, floor))),
-                }
+                Setback::of_report(attempt.link, safe, current)?;
+                Ok(Some((self.list(run).await.map_err(Setback::Tool)??, floor)))
             }
         }
     }

@@ -127,9 +127,7 @@ impl Real {
         if self.relay.is_none() {
             attempt.link.count(report.bytes_down, report.bytes_up);
         }
-        if !(report.current && report.safe) {
-            return Err(if report.current { Setback::NOT_SAFE } else { Setback::CATCHING_UP });
-        }
+        Setback::of_report(attempt.link, report.safe, report.current)?;
         let (run, device) = (run.clone(), self.device.take().expect("a sync has begun"));
         self.floor = None;
         let list =
@@ -149,7 +147,9 @@ impl Home {
 impl From<Error> for Setback {
     fn from(error: Error) -> Self {
         match error {
-            Error::Unavailable { retry_after, .. } => Self::Retry("real phone", retry_after),
+            Error::Unavailable { retry_after, .. } => {
+                Self::retry("real phone", "unavailable", retry_after)
+            }
             Error::Refused { .. } | Error::Unauthorized { .. } => Wrong::from_error(error).into(),
             _ => Self::tool(error),
         }

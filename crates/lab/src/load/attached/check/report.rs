@@ -1,6 +1,6 @@
 //! The report of a run on many machines. A key that `load` has too means the same here.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::Serialize;
 
@@ -14,8 +14,9 @@ use super::{
 use crate::{
     load::{
         report::{CohortReport, quantile_ms, shown},
-        score::by_cause,
+        score::{CohortScore, by_cause, by_kind},
         settle::AGREE_MAX,
+        timing::{Stalls, TimingReport},
     },
     workload::FaultKind,
 };
@@ -36,7 +37,10 @@ pub struct Report {
     syncs_finished: u64,
     /// Syncs that were open when the tool's process stopped, and that its successor finished.
     syncs_resumed: u64,
+    #[serde(flatten)]
+    timing: TimingReport,
     retries: BTreeMap<String, u64>,
+    retry_causes: BTreeMap<String, u64>,
     wrong_answers: u64,
     backward_reads: u64,
     impressions: u64,
@@ -58,6 +62,8 @@ pub struct Report {
     impressions_past_cap: u64,
     agree_s: Option<f64>,
     agree_after_faults_s: Option<f64>,
+    #[serde(flatten)]
+    stalls: Stalls,
     edits_accepted: u64,
     edits_refused: u64,
     edits_unanswered: u64,
@@ -86,6 +92,9 @@ impl Report {
         }
         let with_fate = |fate| counted.fates.values().filter(|&&it| it == fate).count();
         let cohorts = plan.cohorts().zip(&sums.cohorts);
+        let timings = CohortScore::all_timings(&sums.cohorts);
+        let after = |ms: i64| Duration::from_millis(ms.max(0).unsigned_abs());
+        let spans = record.faults.iter().map(|fault| after(fault.from_ms)..after(fault.over_ms));
         Self {
             passed: totals.wrong_answers + totals.backward_reads == 0
                 && counted.miscount == Default::default()
@@ -116,13 +125,16 @@ impl Report {
             impressions_past_cap: caps.impressions_past,
             agree_s,
             agree_after_faults_s: healed_ms.and_then(agreed_s),
+            stalls: Stalls::new(&sums.due, &timings, &Vec::from_iter(spans)),
             edits_accepted: accepted,
             edits_refused: refused,
             edits_unanswered: sent - accepted - refused,
             cohorts: cohorts.map(|((name, _), score)| (name, CohortReport::new(score))).collect(),
             costs: Costs::of(record),
             findings: totals.findings.clone(),
-            retries: sums.retries,
+            timing: TimingReport::new(&timings, syncs_due),
+            retries: by_kind(&sums.retries),
+            retry_causes: sums.retries,
         }
     }
 }
@@ -135,7 +147,7 @@ impl fmt::Display for Report {
             "\nSeed {seed}, {edges} edges on {machines} machines for {duration_s} s, \
              {phones} phones ({real_phones} real)\n"
         )?;
-        CohortReport::table(f, &self.cohorts)?;
+        CohortReport::tables(f, &self.cohorts, &self.timing)?;
         for (name, figures) in self.costs.lines().into_iter().chain(self.lines()) {
             writeln!(f, "{name:<20}{figures}")?;
         }
@@ -149,7 +161,7 @@ impl fmt::Display for Report {
 }
 
 impl Report {
-    fn lines(&self) -> [(&'static str, String); 9] {
+    fn lines(&self) -> [(&'static str, String); 10] {
         let Self { caps_reached, wrong_answers, backward_reads, lost, doubled, .. } = self;
         let Self { edits_accepted: ok, edits_refused, edits_unanswered, impressions, .. } = self;
         let lags = [self.cap_lag_p50_ms, self.cap_lag_p99_ms, self.cap_lag_calm_p99_ms];
@@ -158,12 +170,16 @@ impl Report {
         let removal = shown(self.removal_lag_calm_p99_ms, 0);
         let [agree, healed] = [self.agree_s, self.agree_after_faults_s].map(|it| shown(it, 2));
         [
-            ("retries", format!("{}; {} resumed", by_cause(&self.retries), self.syncs_resumed)),
+            (
+                "retries",
+                format!("{}; {} resumed", by_cause(&self.retry_causes), self.syncs_resumed),
+            ),
             ("cap lag", format!("{caps}, over {caps_reached}")),
             ("removal lag", format!("p99 {removal} ms away from faults")),
             ("time to agree", format!("{agree} s; {healed} s after the last fault")),
             ("edits", format!("{ok} ok, {edits_refused} refused, {edits_unanswered} unanswered")),
             ("faults declared", by_cause(&self.faults_declared)),
+            ("after a healing", self.stalls.to_string()),
             ("batches in doubt", self.doubts()),
             ("answers", format!("{wrong_answers} wrong, {backward_reads} backward")),
             ("impressions", format!("{lost} lost, {doubled} doubled, of {impressions}")),

@@ -3,12 +3,17 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{Event, RunRecord, to_ms};
-use crate::load::score::CohortScore;
+use crate::{
+    load::{score::CohortScore, timing::Arrivals},
+    workload::PlannedSync,
+};
 
 /// Sums over all histories.
 #[derive(Default)]
 pub struct Sums {
     pub cohorts: Vec<CohortScore>,
+    /// When the syncs that [`Self::cohorts`] counts were due.
+    pub due: Arrivals,
     pub phones: usize,
     pub real_phones: usize,
     pub resumed: u64,
@@ -35,9 +40,10 @@ impl Sums {
                     Event::Finished { sync, .. } => {
                         let planned = &part.share.syncs[sync as usize];
                         let wait_ms = (at_ms - to_ms(planned.due_s)).max(0).unsigned_abs();
-                        let cohort = &mut sums.cohorts[cohort_of(sync)];
-                        cohort.waits.record(Duration::from_millis(wait_ms));
-                        cohort.due += u64::from(!part.survived());
+                        sums.cohorts[cohort_of(sync)].waits.record(Duration::from_millis(wait_ms));
+                        if !part.survived() {
+                            sums.add_due(record, planned);
+                        }
                         sums.phones += usize::from(planned.number == 1);
                         sums.resumed += u64::from(open.remove(&sync) == Some(true));
                     }
@@ -45,8 +51,8 @@ impl Sums {
                 }
                 sums.add(at_ms, event);
             }
-            for sync in (0..part.share.syncs.len() as u32).filter(|_| part.survived()) {
-                sums.cohorts[cohort_of(sync)].due += 1;
+            if part.survived() {
+                part.share.syncs.iter().for_each(|sync| sums.add_due(record, sync));
             }
             let Some(history) = &part.history else { continue };
             sums.real_phones += history.header.real.len();
@@ -54,8 +60,16 @@ impl Sums {
                 sums.cohorts[cohort].down_bytes += down;
                 sums.cohorts[cohort].up_bytes += up;
             }
+            for (&cohort, timings) in &history.timings {
+                sums.cohorts[cohort].timings.add(timings);
+            }
         }
         sums
+    }
+
+    fn add_due(&mut self, record: &RunRecord, sync: &PlannedSync) {
+        self.cohorts[record.plan.cohort_of(sync.phone)].due += 1;
+        self.due.record(Duration::from_secs_f64(sync.due_s.max(0.0)));
     }
 
     /// Adds what is the same whichever machine saw it.
