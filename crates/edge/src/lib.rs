@@ -31,6 +31,7 @@ mod server;
 pub mod signals;
 mod socket;
 mod threads;
+mod ticks;
 mod tls;
 mod tokens;
 mod webhooks;

@@ -75,8 +75,8 @@ pub struct ServeOptions {
     #[arg(long)]
     pub local_pages: bool,
 
-    /// Threads for TLS and HTTP, beside the core's one. Each is used only once those before it are busy
-    /// [default: one fewer than the cores, from 1 to 6].
+    /// Threads for TLS and HTTP, beside the core's and the links'. Each is used only once those before it are busy
+    /// [default: one for each core, up to 6].
     #[arg(long, value_name = "N")]
     pub network_threads: Option<NonZero<usize>>,
 

@@ -1,17 +1,17 @@
-//! The threads that serve clients. A connection stays on one, and a thread is used only once those
-//! before it are full, so an edge with little to do wakes a single one.
+//! The network's threads: one for links and chores, and some that serve clients.
 //!
-//! Each has a runtime of its own. One runtime with many threads wakes a second for nearly every
-//! event (`journal/network-threads.md`).
+//! A client's connection stays on one thread, and a thread is used only once those before it are
+//! full, so an edge with little to do wakes a single one. Each has a runtime of its own. One runtime
+//! with many threads wakes a second for nearly every event (`journal/network-threads.md`).
 
 use std::{
     io,
     num::NonZero,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering},
     },
-    thread,
+    thread::{self, JoinHandle},
     time::Duration,
 };
 
@@ -19,16 +19,35 @@ use tokio::{
     net::TcpStream,
     runtime::{self, Handle, Runtime},
 };
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    driver::Inbox,
+    ticks::{Bell, count_work},
+};
 
 /// More than the core's one thread can keep busy.
 const DEFAULT_THREADS_MAX: usize = 6;
 /// A thread with so many open connections is full. A thread that falls behind gathers them.
 const FULL_CONNECTIONS: usize = 64;
+const BLOCKING_THREADS_MAX: usize = 4;
 
 /// Owns the threads. Drop it outside any runtime.
-pub(crate) struct NetworkThreads(Vec<Runtime>);
+pub(crate) struct NetworkThreads {
+    clients: Vec<ClientsThread>,
+    links: Runtime,
+}
 
-/// How long a thread that has run out of work rests, before it looks for more. Packets gather
+/// One that works in [ticks](crate::ticks). Dropping it ends its tasks, and waits for that.
+struct ClientsThread {
+    runtime: Handle,
+    bell: Arc<Bell>,
+    stop: CancellationToken,
+    /// Taken only by `drop`.
+    thread: Option<JoinHandle<()>>,
+}
+
+/// How long the links' thread rests when it has run out of work, before it looks for more. Packets gather
 /// meanwhile, and one waking does for all of them.
 #[derive(Clone, Default)]
 pub(crate) struct PacketGap(Arc<AtomicU64>);
@@ -50,32 +69,67 @@ impl PacketGap {
 }
 
 impl NetworkThreads {
-    /// By default, one for each core that this process may use, but for the core's own.
-    pub fn start(count: Option<NonZero<usize>>, gap: &PacketGap) -> io::Result<Self> {
+    /// By default, clients get one for each core that this process may use.
+    pub fn start(count: Option<NonZero<usize>>, gap: PacketGap, inbox: &Inbox) -> io::Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let count = count.map_or((cores - 1).clamp(1, DEFAULT_THREADS_MAX), NonZero::get);
-        let start = |_| {
-            let gap = gap.clone();
-            runtime::Builder::new_multi_thread()
-                .worker_threads(1)
-                .max_blocking_threads(4)
-                .thread_name("network")
-                .on_thread_park(move || gap.rest())
-                .enable_all()
-                .build()
+        let count = count.map_or(cores.min(DEFAULT_THREADS_MAX), NonZero::get);
+        let clients = (0..count).map(|place| ClientsThread::start(inbox.clone(), place == 0));
+        let links = runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .max_blocking_threads(BLOCKING_THREADS_MAX)
+            .thread_name("links")
+            .on_thread_park(move || gap.rest())
+            .enable_all()
+            .build()?;
+        Ok(Self { clients: clients.collect::<io::Result<_>>()?, links })
+    }
+
+    /// The one that runs the links, and everything else but clients' connections.
+    pub fn links(&self) -> &Runtime {
+        &self.links
+    }
+
+    /// The one that accepts clients' connections.
+    pub fn acceptor(&self) -> &Handle {
+        &self.clients[0].runtime
+    }
+
+    /// Calls `make` once for each thread that serves clients.
+    pub fn dispatcher<T>(&self, make: impl Fn(Arc<Bell>) -> T) -> Dispatcher<T> {
+        let share = |it: &ClientsThread| (it.runtime.clone(), Arc::new(make(it.bell.clone())));
+        Dispatcher { threads: self.clients.iter().map(share).collect() }
+    }
+}
+
+impl ClientsThread {
+    /// The first thread always has work, so it starts the core's turns.
+    fn start(inbox: Inbox, is_first: bool) -> io::Result<Self> {
+        let (rest, bell) = inbox.ticks().new_rest()?;
+        let rest = Mutex::new(rest);
+        let on_idle = move || {
+            if Handle::current().metrics().num_alive_tasks() > 0 {
+                let mut rest = rest.lock().expect("nothing panics under this lock");
+                rest.take(|| _ = is_first.then(|| inbox.end_pause()));
+            }
         };
-        (0..count).map(start).collect::<io::Result<_>>().map(Self)
+        let runtime = runtime::Builder::new_current_thread()
+            .max_blocking_threads(BLOCKING_THREADS_MAX)
+            .thread_name("network")
+            .on_thread_park(on_idle)
+            .enable_all()
+            .build()?;
+        let (handle, stop) = (runtime.handle().clone(), CancellationToken::new());
+        let stopped = stop.clone().cancelled_owned();
+        let thread = thread::Builder::new().name("network".into());
+        let thread = thread.spawn(move || runtime.block_on(stopped))?;
+        Ok(Self { runtime: handle, bell: bell.into(), stop, thread: Some(thread) })
     }
+}
 
-    /// The one that also accepts connections, and runs the links and everything else.
-    pub fn first(&self) -> &Runtime {
-        &self.0[0]
-    }
-
-    /// Calls `make` once for each thread.
-    pub fn dispatcher<T>(&self, make: impl Fn() -> T) -> Dispatcher<T> {
-        let threads = self.0.iter().map(|runtime| (runtime.handle().clone(), Arc::new(make())));
-        Dispatcher { threads: threads.collect() }
+impl Drop for ClientsThread {
+    fn drop(&mut self) {
+        self.stop.cancel();
+        drop(self.thread.take().map(JoinHandle::join));
     }
 }
 
@@ -90,14 +144,14 @@ impl<T: Send + Sync + 'static> Dispatcher<T> {
         let (runtime, local) = &self.threads[chosen];
         let local = local.clone();
         if chosen == 0 {
-            runtime.spawn(async move { serve(stream, local).await });
+            runtime.spawn(async move { count_work(serve(stream, local)).await });
             return;
         }
         // Or the first thread would go on waking for its events.
         let stream = stream.into_std();
         runtime.spawn(async move {
             match stream.and_then(TcpStream::from_std) {
-                Ok(stream) => serve(stream, local).await,
+                Ok(stream) => count_work(serve(stream, local)).await,
                 Err(error) => tracing::warn!(%error, "cannot move a connection to another thread"),
             }
         });

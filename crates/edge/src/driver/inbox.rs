@@ -26,6 +26,7 @@ use crate::{
     budget::{Budget, Charges, Share},
     failure::Failure,
     links::Label,
+    ticks::Ticks,
 };
 
 const MESSAGES_BYTES: usize = 16 << 20;
@@ -53,6 +54,7 @@ pub(crate) struct Inbox {
     /// Those that have no answer yet. It refuses none: it only shows when the core is busy.
     open_syncs: Budget,
     intake: Arc<Intake>,
+    ticks: Arc<Ticks>,
 }
 
 /// The core's side.
@@ -61,6 +63,7 @@ pub(crate) struct Events {
     /// As of the core's last turn.
     pub is_catching_up: Arc<AtomicBool>,
     pub intake: Arc<Intake>,
+    pub ticks: Arc<Ticks>,
 }
 
 #[allow(
@@ -109,8 +112,9 @@ impl Inbox {
         let (sender, queue) = queue();
         let is_catching_up = Arc::<AtomicBool>::default();
         let intake = Arc::new(Intake::new(Instant::now()));
+        let ticks = Arc::<Ticks>::default();
         let events =
-            Events { queue, is_catching_up: is_catching_up.clone(), intake: intake.clone() };
+            Events { queue, is_catching_up: is_catching_up.clone(), intake: intake.clone(), ticks: ticks.clone() };
         let [messages, requests, reads, waits, open_syncs] =
             [MESSAGES_BYTES, REQUESTS, READS, WAITS, BUSY_OPEN_SYNCS].map(Budget::new);
         let (sender, replies) = (Arc::new(sender), Replies::default());
@@ -125,6 +129,7 @@ impl Inbox {
                 is_catching_up,
                 open_syncs,
                 intake,
+                ticks,
             },
             events,
         )
@@ -137,6 +142,15 @@ impl Inbox {
 
     pub fn intake(&self) -> &Intake {
         &self.intake
+    }
+
+    pub fn ticks(&self) -> &Arc<Ticks> {
+        &self.ticks
+    }
+
+    /// Has the core take what has gathered.
+    pub fn end_pause(&self) {
+        self.sender.end_pause();
     }
 
     pub fn replies(&self) -> &Replies {
@@ -277,7 +291,10 @@ impl Inbox {
         let now_if = |is_urgent| if is_urgent { Urgency::Now } else { Urgency::CanWait };
         match event {
             Event::Message(_, _, label, _) if label.is_batches => {
-                (Lane::Bulk, now_if(label.priority > Priority::NONE))
+                // What only a device waits for can wait for the tick.
+                let is_ticking = self.ticks.due().is_some();
+                let patient = if is_ticking { Priority::ROUND_TRIP } else { Priority::NONE };
+                (Lane::Bulk, now_if(label.priority > patient))
             }
             Event::Message(_, message, ..) if Edge::is_routine(message) => {
                 (Lane::Other, Urgency::Routine)

@@ -154,6 +154,7 @@ impl Driver {
     pub fn run(mut self) -> Result<(), ServeError> {
         loop {
             let first_request = self.shell.next_request;
+            let was_ticking = self.shell.events.ticks.due().is_some();
             let (began, flow) = self.handle_group();
             self.hear_rules();
             let sync_arrivals = self.take_requests();
@@ -207,6 +208,9 @@ impl Driver {
                 self.shell.identity.awaiting_rules = None;
             }
             self.serve_reads();
+            if was_ticking || self.shell.events.ticks.due().is_some() {
+                self.shell.events.ticks.ring();
+            }
             if flow.is_break() {
                 if self.shell.disk.has_logged() {
                     tracing::warn!(
@@ -228,7 +232,7 @@ impl Driver {
         std::thread::sleep(linger);
         let rest = self.rest();
         let mut next = self.shell.events.queue.next(rest);
-        let (began, mut count) = (Instant::now(), 0);
+        let (began, mut count, mut has_more) = (Instant::now(), 0, false);
         self.shell.disk.begin_turn(self.edge.has_many_links(), began);
         while let Some((event, share)) = next {
             if self.handle(event, share).is_break() {
@@ -237,15 +241,16 @@ impl Driver {
             count += 1;
             if began.elapsed() >= GROUP_LIMIT + linger {
                 // More is waiting, so the next turn has nothing to pause for.
-                self.shell.pace = Pace::new(began);
+                (self.shell.pace, has_more) = (Pace::new(began), true);
                 break;
             }
             next = self.shell.events.queue.next(Duration::ZERO);
         }
-        let Shell { pace, backlog, disk, metrics, .. } = &mut self.shell;
+        let Shell { pace, backlog, disk, metrics, events, .. } = &mut self.shell;
         let is_due = pace.is_due(began, disk.has_written()) || backlog.has_full_group();
         if is_due && (count > 0 || backlog.is_gathering()) {
             pace.note_turn(began);
+            events.ticks.set_due(pace.plan_tick(began, events.ticks.is_crowded(began) && !has_more));
             backlog.release_group();
         }
         metrics.group_events.observe(count.into());
@@ -385,8 +390,8 @@ impl Shell {
         }
     }
 
-    /// Hands a turn's output to the network in one task. Piece by piece, each would wake the
-    /// network's thread, and two messages for one edge would go in two packets.
+    /// Hands a turn's messages to the links in one task. Piece by piece, each would wake their
+    /// thread, and two messages for one edge would go in two packets.
     fn release(&mut self, outputs: Vec<Output>) {
         let (mut letters, mut replies) = (Vec::new(), Vec::new());
         for output in outputs {
@@ -411,11 +416,9 @@ impl Shell {
                 }
             }
         }
-        if !letters.is_empty() || !replies.is_empty() {
-            self.outbox.runtime().spawn(async move {
-                letters.into_iter().for_each(Letter::post);
-                replies.into_iter().for_each(|(replier, answer)| replier.send(answer));
-            });
+        if !letters.is_empty() {
+            self.outbox.runtime().spawn(async move { letters.into_iter().for_each(Letter::post) });
         }
+        replies.into_iter().for_each(|(replier, answer)| replier.send(answer));
     }
 }

@@ -5,8 +5,10 @@
 //! once: its copy starts a turn at one mate, and so does the answer here. A server that writes in
 //! a loop cannot wait, so its request starts a turn at once, here and at the edges that it waits for.
 //!
-//! Invariant: pacing delays an event by at most [`GAP`], and a lone one not at all. Only a disk that
-//! is very slow makes a turn [`linger`] besides.
+//! In a crowd of devices, groups and their copies wait for the next [tick](crate::ticks) instead.
+//!
+//! Invariant: pacing delays an event by at most [`GAP`], or a tick and a half, and a lone one not at
+//! all. Only a disk that is very slow makes a turn [`linger`] besides.
 
 use std::{
     collections::BTreeMap,
@@ -14,6 +16,8 @@ use std::{
 };
 
 use driftwood_protocol::EdgeId;
+
+use crate::ticks::TICK;
 
 const GAP: Duration = Duration::from_millis(20);
 /// So many gain little by waiting for more.
@@ -31,15 +35,16 @@ pub(super) fn linger(commit: Duration) -> Duration {
     if commit < SLOW_COMMIT { Duration::ZERO } else { LINGER_MAX.min(commit / 10) }
 }
 
-/// A token bucket of turns.
+/// A token bucket of turns, and the time of the ticks.
 pub(super) struct Pace {
     /// When the bucket will be full again.
     rested_at: Instant,
+    next_tick: Option<Instant>,
 }
 
 impl Pace {
     pub fn new(now: Instant) -> Self {
-        Self { rested_at: now }
+        Self { rested_at: now, next_tick: None }
     }
 
     /// Counts a turn. One that could not wait runs up no debt.
@@ -47,14 +52,33 @@ impl Pace {
         self.rested_at = (self.rested_at.max(began) + GAP).min(began + BURST * GAP);
     }
 
+    /// Follows a counted turn. Says when the next tick begins.
+    pub fn plan_tick(&mut self, began: Instant, is_crowded: bool) -> Option<Instant> {
+        let next = match self.next_tick {
+            // A full group has gone early.
+            Some(due) if began < due => due,
+            Some(due) if began < due + *TICK => (due + *TICK).max(began + *TICK / 2),
+            _ => began + *TICK,
+        };
+        self.next_tick = is_crowded.then_some(next);
+        self.next_tick
+    }
+
     /// Whether a group may go in a turn that has begun. It goes early if the turn `has_to_commit` anyway.
     pub fn is_due(&self, now: Instant, has_to_commit: bool) -> bool {
-        self.pause(now) <= if has_to_commit { GAP / 2 } else { Duration::ZERO }
+        match self.next_tick {
+            Some(due) => due <= now,
+            None => self.pause(now) <= if has_to_commit { GAP / 2 } else { Duration::ZERO },
+        }
     }
 
     /// How long to gather events before the next turn.
     pub fn pause(&self, now: Instant) -> Duration {
-        self.rested_at.saturating_duration_since(now).saturating_sub((BURST - 1) * GAP)
+        match self.next_tick {
+            // The clients' thread ends it sooner, unless it cannot get through its sockets.
+            Some(due) => (due + *TICK / 2).saturating_duration_since(now),
+            None => self.rested_at.saturating_duration_since(now).saturating_sub((BURST - 1) * GAP),
+        }
     }
 }
 

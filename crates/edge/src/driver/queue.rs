@@ -43,7 +43,7 @@ struct Shared<T> {
 struct State<T> {
     lanes: [VecDeque<T>; 2],
     next_lane: usize,
-    /// An event that cannot wait has come since the last pause.
+    /// An event that cannot wait has come since the last pause, and since the lanes were last empty.
     is_urgent: bool,
     /// The least that wakes the receiver, while it sleeps.
     woken_by: Option<Urgency>,
@@ -76,6 +76,12 @@ impl<T> Sender<T> {
             self.0.changed.notify_one();
         }
     }
+
+    /// Ends a pause, as an event that cannot wait does.
+    pub fn end_pause(&self) {
+        self.0.lock().is_urgent = true;
+        self.0.changed.notify_one();
+    }
 }
 
 impl<T> Receiver<T> {
@@ -99,7 +105,7 @@ impl<T> Receiver<T> {
         };
         let event = take().or_else(take);
         if state.lanes.iter().all(VecDeque::is_empty) {
-            state.waiting = None;
+            (state.waiting, state.is_urgent) = (None, false);
         }
         event
     }

@@ -1,5 +1,7 @@
 //! Who is calling.
 
+use std::time::Instant;
+
 use axum::{
     Extension,
     extract::{Request, State},
@@ -114,6 +116,9 @@ pub(super) async fn admit(
     let claims = &pass.claims;
     let charges = Charges::default();
     charges.add(visitor.admit((!is_trusted(&service.app, &claims.role)).then_some(&claims.sub))?);
+    if path == super::device::SYNC_ROUTE && visitor.requests() == 1 {
+        service.inbox.ticks().note_device(&claims.sub, Instant::now());
+    }
     let needs_seal = !ROUTES_WITHOUT_SEAL.contains(&path);
     if needs_seal || path == super::device::SYNC_ROUTE {
         service.links.directory.check_not_dismissed()?;

@@ -3,7 +3,7 @@
 //! A connection's first byte says whether it is TLS, which has the whole API, or plain HTTP, which
 //! has only packs and the probes, and under `--local-pages` the syncs of pages on this machine.
 
-use std::{future, io, pin::pin, sync::Arc, time::Duration};
+use std::{future, io, os::fd::{AsRawFd, RawFd}, pin::pin, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -31,6 +31,7 @@ use crate::{
     readers::{Reader, Readers},
     socket::{Socket, within},
     threads::{Dispatcher, NetworkThreads},
+    ticks::{Bell, count_work},
     tls::WRITE_BYTES,
 };
 
@@ -57,8 +58,8 @@ pub(crate) fn accept_clients(
 ) -> impl Future<Output = ()> + use<> {
     let router = router(service.clone());
     let pages = service.serves_local_pages.then(|| local_pages_router(service.clone()));
-    let local = || Local { router: router.clone(), pages: pages.clone(), line: Line::default() };
-    accept(listener, service, threads.dispatcher(local))
+    let local = |bell| Local { router: router.clone(), pages: pages.clone(), line: Line::default(), bell };
+    count_work(accept(listener, service, threads.dispatcher(local)))
 }
 
 /// What the connections of one thread share.
@@ -67,6 +68,7 @@ struct Local {
     /// For pages of this machine, if they may sync without TLS.
     pages: Option<Router>,
     line: Line,
+    bell: Arc<Bell>,
 }
 
 async fn accept(listener: TcpListener, service: Arc<Service>, dispatcher: Dispatcher<Local>) {
@@ -78,8 +80,10 @@ async fn accept(listener: TcpListener, service: Arc<Service>, dispatcher: Dispat
     {
         let service = service.clone();
         let visitor = Visitor::new(subjects.clone());
-        let guest = Guest { limit: limit.clone(), visitor, reader: readers.new_reader() };
+        let (limit, reader) = (limit.clone(), readers.new_reader());
         dispatcher.spawn(stream, |stream, local| async move {
+            let (bell, descriptor) = (local.bell.clone(), stream.as_raw_fd());
+            let guest = Guest { limit, visitor, reader, bell, descriptor };
             service.metrics.client_connections.inc();
             tokio::select! {
                 outcome = serve(stream, &local, &guest, &service) => {
@@ -118,6 +122,8 @@ struct Guest {
     limit: Arc<ConnectionLimit>,
     visitor: Visitor,
     reader: Arc<Reader>,
+    bell: Arc<Bell>,
+    descriptor: RawFd,
 }
 
 impl Guest {
@@ -134,7 +140,10 @@ impl Guest {
         }
     }
 
-    fn dismiss_if_due(&self, mut response: Response) -> Response {
+    fn after_request(&self, mut response: Response) -> Response {
+        if self.visitor.is_new_server() {
+            self.bell.ring_for(self.descriptor);
+        }
         if self.visitor.should_leave() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -247,7 +256,7 @@ async fn answer_requests(
     // Boxed, so that a connection holds a handler's memory only while it has a request.
     let handle = service_fn(|request: hyper::Request<_>| {
         let responding = respond(router, service, &guest.visitor, turn, request.map(Body::new));
-        responding.map_ok(|response| guest.dismiss_if_due(response)).boxed()
+        responding.map_ok(|response| guest.after_request(response)).boxed()
     });
     let stream = InspectReader::new(stream, |bytes: &[u8]| {
         if !guest.visitor.may_send(bytes.len()) {

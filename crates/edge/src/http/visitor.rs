@@ -83,6 +83,11 @@ impl Visitor {
         lock(&self.0).requests
     }
 
+    /// Whether it has made one request, as a server or an operator.
+    pub fn is_new_server(&self) -> bool {
+        matches!(*lock(&self.0), Visit { requests: 1, place: None, is_surplus: false, .. })
+    }
+
     /// Notes that so many `bytes` have been read. Says whether the connection may stay.
     pub fn may_send(&self, bytes: usize) -> bool {
         let Visit { subjects, requests: 0, stranger: (sent, place), .. } = &mut *lock(&self.0)

@@ -77,8 +77,9 @@ impl Server {
         let public_certificate =
             public_files.map(|(chain, key)| PublicCertificate::load(chain, key)).transpose()?;
         let gap = PacketGap::default();
-        let threads = NetworkThreads::start(options.network_threads, &gap)?;
-        let runtime = threads.first();
+        let (inbox, events) = Inbox::new();
+        let threads = NetworkThreads::start(options.network_threads, gap.clone(), &inbox)?;
+        let runtime = threads.links();
         let entered = runtime.enter();
         let Seat { folder, data, url, clients, peers } = Seat::take(options)?;
         let (file, seat) = (folder.file(), EdgeId(options.edge));
@@ -96,7 +97,6 @@ impl Server {
             }
             tracing::warn!(%error, "a new cluster would refuse this file");
         }
-        let (inbox, events) = Inbox::new();
         let (publisher, charter) = watch::channel(Arc::new(file.charter_of(seat)));
         let keyring = Arc::new(Keyring::load(&folder, seat, charter.clone())?);
         let metrics = Metrics::new();
@@ -179,7 +179,11 @@ impl Server {
         } else {
             runtime.block_on(edited::apply(&service, &folder, &app, &options.app))
         };
-        let clients = match applied.and_then(|()| seat::listen(clients)) {
+        let listen = |()| {
+            let _entered = threads.acceptor().enter();
+            seat::listen(clients)
+        };
+        let clients = match applied.and_then(listen) {
             Ok(listener) => listener,
             Err(error) => {
                 service.inbox.stop();
@@ -198,7 +202,7 @@ impl Server {
             runtime.spawn(keep_file_current(folder.clone(), charter));
         }
         let accepting = http::accept_clients(clients, service.clone(), &threads);
-        let clients = runtime.spawn(async move {
+        let clients = threads.acceptor().spawn(async move {
             // Connections queue meanwhile, so that no token or write is judged by outdated rules.
             _ = rules_awaited.await;
             accepting.await
@@ -227,11 +231,11 @@ impl Server {
         let Some(core) = self.core.take() else { return Ok(()) };
         self.service.stopping.cancel();
         let drained = async { tokio::time::timeout(DRAIN_LIMIT, &mut self.clients).await };
-        if self.threads.first().block_on(drained).is_err() {
+        if self.threads.links().block_on(drained).is_err() {
             tracing::warn!("stopping with requests still open");
         }
         let handed_on = async { tokio::time::timeout(HAND_ON_LIMIT, hand_on(&self.service)).await };
-        if self.threads.first().block_on(handed_on).is_err() {
+        if self.threads.links().block_on(handed_on).is_err() {
             tracing::warn!("stopping with writes that no other edge has; keep this edge's disk");
         }
         self.service.inbox.stop();

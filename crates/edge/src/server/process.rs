@@ -27,7 +27,7 @@ pub fn serve(options: &ServeOptions) -> Result<(), ServeError> {
         Err(error) => tracing::warn!(%error, "cannot raise the limit on open files"),
     }
     let server = Server::start(options)?;
-    server.threads.first().spawn(super::memory::give_back_regularly());
+    server.threads.links().spawn(super::memory::give_back_regularly());
     let stopping = server.service.stopping.clone();
     if options.exit_with_parent {
         let stop = stopping.clone().drop_guard();
@@ -43,7 +43,7 @@ pub fn serve(options: &ServeOptions) -> Result<(), ServeError> {
         // An edge serves on whether or not anyone reads its output.
         drop(io::stdout().write_all(how_to_connect(&server).as_bytes()));
     }
-    server.threads.first().block_on(signalled.cancelled());
+    server.threads.links().block_on(signalled.cancelled());
     tracing::info!("stopping");
     let was_asked = server.service.was_asked_to_stop.load(Relaxed);
     // `cluster retire` ends by asking the edge to stop, and then it must stay stopped.
