@@ -80,6 +80,10 @@ impl Reader {
         self.holds_replies.store(true, Relaxed);
     }
 
+    pub fn note_holds_only_files(&self) {
+        self.holds_replies.store(false, Relaxed);
+    }
+
     pub fn begin_wait(self: &Arc<Self>) -> Wait {
         self.is_waiting.store(true, Relaxed);
         let mut queue = self.readers.lock();

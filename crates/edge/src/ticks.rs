@@ -119,7 +119,11 @@ impl Rest {
 impl Bell {
     /// Has this socket's events end a rest, for as long as it is open. A failure costs only time.
     pub fn ring_for(&self, socket: RawFd) {
-        _ = self.0.register(&mut SourceFd(&socket), Token(1), Interest::READABLE | Interest::WRITABLE);
+        _ = self.0.register(
+            &mut SourceFd(&socket),
+            Token(1),
+            Interest::READABLE | Interest::WRITABLE,
+        );
     }
 }
 

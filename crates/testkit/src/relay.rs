@@ -6,7 +6,7 @@ use std::{
     net::{Shutdown, TcpListener, TcpStream},
     sync::{
         Arc, Mutex, Weak,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     thread,
 };
@@ -43,7 +43,7 @@ struct Shared {
 
 /// Some bytes on their way.
 pub struct Chunk {
-    /// Whether the connection is without TLS.
+    /// Whether they are outside TLS.
     pub is_plain: bool,
     /// Whether they go to the client.
     pub is_down: bool,
@@ -52,6 +52,7 @@ pub struct Chunk {
     /// What is passed on.
     pub bytes: Vec<u8>,
     handshake: Arc<Mutex<Handshake>>,
+    has_left_tls: Arc<AtomicBool>,
 }
 
 /// What a client has sent, up to its first encrypted record.
@@ -115,11 +116,18 @@ impl Relay {
                     continue;
                 };
                 let (edge, handshake) = (Arc::new(edge), Arc::default());
+                let has_left_tls = Arc::<AtomicBool>::default();
                 for (from, to, is_down) in [(&client, &edge, false), (&edge, &client, true)] {
                     let (from, to, meddle) = (from.clone(), to.clone(), meddle.clone());
                     let (is_plain, handshake) = (first != [HANDSHAKE], Arc::clone(&handshake));
-                    let chunk =
-                        Chunk { is_plain, is_down, offset: 0, bytes: Vec::new(), handshake };
+                    let chunk = Chunk {
+                        is_plain,
+                        is_down,
+                        offset: 0,
+                        bytes: Vec::new(),
+                        handshake,
+                        has_left_tls: has_left_tls.clone(),
+                    };
                     thread::spawn(move || pump(&from, &to, chunk, &*meddle));
                 }
             }
@@ -148,6 +156,11 @@ impl Relay {
 }
 
 impl Chunk {
+    /// Whether the client has gone on from TLS to plain HTTP.
+    pub fn has_left_tls(&self) -> bool {
+        self.has_left_tls.load(SeqCst)
+    }
+
     /// Overwrites `old` with `new`, which is as long, wherever it is.
     pub fn replace(&mut self, old: &str, new: &str) {
         let is_old = |window: &[u8]| window.eq_ignore_ascii_case(old.as_bytes());
@@ -197,6 +210,10 @@ fn pump(
     let mut buffer = [0; 8 << 10];
     while let Ok(length @ 1..) = from.read(&mut buffer) {
         chunk.bytes = buffer[..length].to_vec();
+        if !chunk.is_plain && !chunk.is_down && chunk.bytes.starts_with(b"GET /v1/") {
+            chunk.has_left_tls.store(true, SeqCst);
+        }
+        chunk.is_plain |= chunk.has_left_tls();
         let goes_on = meddle(&mut chunk);
         chunk.offset += length;
         if to.write_all(&chunk.bytes).is_err() || !goes_on {

@@ -31,6 +31,8 @@ pub(super) struct Connection<'a, S: Shell> {
     silence: &'a Silence,
     /// The cache that the last reply named.
     packs_at: RefCell<Option<String>>,
+    /// The last reply offered plain HTTP on its TCP connection, and nothing has used that since.
+    may_leave_tls: Cell<bool>,
     turned_uploads_down: Cell<bool>,
     /// The last request was answered with 413.
     was_too_large: Cell<bool>,
@@ -84,6 +86,7 @@ impl<'a, S: Shell> Connection<'a, S> {
             shell,
             silence,
             packs_at: RefCell::default(),
+            may_leave_tls: Cell::new(false),
             turned_uploads_down: Cell::new(false),
             was_too_large: Cell::new(false),
             revision: Cell::new(0),
@@ -179,6 +182,7 @@ impl<'a, S: Shell> Connection<'a, S> {
         let header = |name| response.header(name);
         self.revision.set(header("edges-revision").and_then(|it| it.parse().ok()).unwrap_or(0));
         self.packs_at.replace(header("packs-at").map(|url| url.trim_end_matches('/').into()));
+        self.may_leave_tls.set(header("plain-after-tls").is_some());
         let pieces = request.downloads.len() + usize::from(!request.relay.question.is_empty());
         let limit = OTHER_BYTES_MAX + pieces as u64 * PIECE_BYTES_MAX;
         // A buffer that doubled as it went would leave as much again in holes.
@@ -225,9 +229,17 @@ impl<'a, S: Shell> Connection<'a, S> {
         let is_trusted = *source == Source::Tls;
         // Or a cache could trickle its headers for ever.
         let head_within = (!is_trusted).then_some(self.silence());
-        let response =
-            self.link.send(Request { url, is_trusted, headers, body: None, head_within });
-        let response = response.await.map_err(|cause| Failure::Broken(self.unavailable(cause)))?;
+        let request = Request { url, is_trusted, headers, body: None, head_within };
+        // That saves a round trip, and the edge a connection.
+        let response = if *source == Source::Plain
+            && self.may_leave_tls.take()
+            && let Some(response) = self.link.get_after_tls(&request, self.silence()).await
+        {
+            response
+        } else {
+            let response = self.link.send(request).await;
+            response.map_err(|cause| Failure::Broken(self.unavailable(cause)))?
+        };
         match StatusCode::from_u16(response.status()) {
             Ok(StatusCode::PARTIAL_CONTENT) => Ok(response),
             // A source that ignores the range would send again what the device has.

@@ -111,6 +111,15 @@ pub trait Link {
     /// Sends `request`, and waits for the head of the response. An error is the cause, in words.
     async fn send(&self, request: Request) -> std::result::Result<Self::Response, String>;
 
+    /// Hangs up, and sends an untrusted `GET` without TLS on the same TCP connection. `None` if that cannot be done or fails.
+    async fn get_after_tls(
+        &self,
+        _request: &Request,
+        _silence: Duration,
+    ) -> Option<Self::Response> {
+        None
+    }
+
     /// Closes the connection to the edge. The next request opens another, which allows this much `silence`.
     fn hang_up(&self, _silence: Duration) {}
 

@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::io::{self, Read};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use ureq::unversioned::transport::{Connector, RustlsConnector};
 use ureq::{Agent, Proxy, RequestBuilder};
 
 use super::meter::Meter;
+use super::reuse::Reclaimer;
 use crate::{Config, Error};
 
 /// While a commit is under way, up to this many reads of up to this size wait for the next.
@@ -25,10 +27,14 @@ pub(super) struct Settings {
     tls: TlsConfig,
     proxy: Option<Proxy>,
     names: Names,
+    /// Plain HTTP after TLS has once gone unanswered, as when a firewall or a proxy takes only TLS.
+    shuns_plain_after_tls: AtomicBool,
 }
 
 pub(super) struct Link<'a> {
     agent: RefCell<Agent>,
+    /// For the TCP connection under `agent`.
+    reclaimer: Reclaimer,
     /// For caches and plain HTTP. It shares no connection with `agent`, and never has the token.
     untrusted: Agent,
     edge: String,
@@ -49,6 +55,7 @@ impl Settings {
             tls: trusting(&config.ca_pem).ok_or_else(|| Error::Config(no_ca.into()))?,
             proxy: proxy.map_err(|advice| Error::Config(advice.into()))?,
             names: Names::default(),
+            shuns_plain_after_tls: AtomicBool::new(false),
         })
     }
 
@@ -62,23 +69,34 @@ impl Settings {
         // A device has only its cluster's CA, which does not sign for a CDN. Nor need it: a cache
         // is sent no secret, and is believed no more over HTTPS than over plain HTTP.
         let any_certificate = tls_settings().disable_verification(true).build();
+        let (trusting, reclaimer) =
+            (self.config(self.tls.clone(), silence, connect_within), Reclaimer::default());
         Link {
-            agent: RefCell::new(self.agent(self.tls.clone(), silence, connect_within, meter)),
-            untrusted: self.agent(any_certificate, silence, silence, meter),
+            agent: RefCell::new(self.agent(trusting, meter, reclaimer.clone())),
+            reclaimer,
+            untrusted: self.agent(
+                self.config(any_certificate, silence, silence),
+                meter,
+                Reclaimer::default(),
+            ),
             edge: edge.into(),
             settings: self,
             meter: meter.clone(),
         }
     }
 
-    fn agent(
+    fn agent(&self, config: ureq::config::Config, meter: &Meter, reclaimer: Reclaimer) -> Agent {
+        let tcp = self.names.tcp_connector().chain(meter.clone()).chain(reclaimer);
+        Agent::with_parts(config, tcp.chain(RustlsConnector::default()), self.names.clone())
+    }
+
+    fn config(
         &self,
         tls: TlsConfig,
         silence: Duration,
         connect_within: Duration,
-        meter: &Meter,
-    ) -> Agent {
-        let config = Agent::config_builder()
+    ) -> ureq::config::Config {
+        Agent::config_builder()
             .tls_config(tls)
             .proxy(self.proxy.clone())
             .max_redirects(0)
@@ -88,10 +106,8 @@ impl Settings {
             // TCP's handshake, then TLS's.
             .timeout_connect(Some(connect_within))
             .timeout_per_read(Some(silence))
-            .timeout_per_write(Some(silence));
-        let connector =
-            self.names.tcp_connector().chain(meter.clone()).chain(RustlsConnector::default());
-        Agent::with_parts(config.build(), connector, self.names.clone())
+            .timeout_per_write(Some(silence))
+            .build()
     }
 }
 
@@ -112,9 +128,22 @@ impl sync::Link for Link<'_> {
         })
     }
 
+    async fn get_after_tls(&self, request: &Request, silence: Duration) -> Option<Response> {
+        let Settings { tls, names, shuns_plain_after_tls, .. } = self.settings;
+        if shuns_plain_after_tls.load(Relaxed) {
+            return None;
+        }
+        let tcp = self.reclaimer.reclaim(|| self.hang_up(silence))?;
+        let config = self.settings.config(tls.clone(), silence, silence);
+        let agent = Agent::with_parts(config, tcp, names.clone());
+        let response = with_head(agent.get(&request.url), request).call();
+        shuns_plain_after_tls.fetch_or(response.is_err(), Relaxed);
+        response.ok().map(Response)
+    }
+
     fn hang_up(&self, silence: Duration) {
-        let tls = self.settings.tls.clone();
-        self.agent.replace(self.settings.agent(tls, silence, silence, &self.meter));
+        let config = self.settings.config(self.settings.tls.clone(), silence, silence);
+        self.agent.replace(self.settings.agent(config, &self.meter, self.reclaimer.clone()));
     }
 
     fn doubt_address(&self) {

@@ -3,6 +3,7 @@
 mod background;
 mod link;
 mod meter;
+mod reuse;
 mod shell;
 mod signal;
 

@@ -174,12 +174,41 @@ fn a_network_that_blocks_or_alters_plain_http_is_left_for_tls() {
         chunk.bytes[0] ^= u8::from(chunk.is_plain && chunk.offset > 300_000);
         true
     };
-    for (name, meddle) in [("a", blocks), ("b", alters)] {
+    // A request that goes unanswered on the sync's connection is made once more, on a new one.
+    for (name, meddle, requests) in [("a", blocks, 2), ("b", alters, 1)] {
         let (phone, edge) =
             (listener(&cluster, name, |_| {}), Relay::meddling(&cluster.url(0), meddle));
         download(&phone, &edge.url);
         download(&phone, &edge.url);
-        assert_eq!(edge.plain_requests(), 1);
+        assert_eq!(edge.plain_requests(), requests);
+    }
+}
+
+#[test]
+fn a_pack_comes_by_plain_http_on_the_connection_of_its_sync() {
+    let cluster = with_songs(1);
+    let edge = Relay::to(&cluster.url(0));
+    let report = download(&listener(&cluster, "a", |_| {}), &edge.url);
+    assert_eq!((edge.counts.connections.load(SeqCst), edge.plain_requests()), (1, 1));
+    assert!((ALL_BYTES..ALL_BYTES * 11 / 10).contains(&report.bytes_down));
+}
+
+#[test]
+fn a_firewall_that_takes_nothing_after_tls_is_tried_once_and_plain_http_is_still_used() {
+    let cluster = with_songs(1);
+    let resets: fn(&mut Chunk) -> bool = |chunk| !chunk.has_left_tls() || chunk.cut_at(0);
+    let swallows = |chunk: &mut Chunk| {
+        if chunk.has_left_tls() {
+            chunk.bytes.clear();
+        }
+        true
+    };
+    for (name, meddle) in [("a", resets), ("b", swallows)] {
+        let phone = listener(&cluster, name, |config| config.retry = Retry::default());
+        let edge = Relay::meddling(&cluster.url(0), meddle);
+        download(&phone, &edge.url);
+        download(&phone, &edge.url);
+        assert_eq!((edge.counts.connections.load(SeqCst), edge.plain_requests()), (4, 3));
     }
 }
 

@@ -113,8 +113,12 @@ impl Inbox {
         let is_catching_up = Arc::<AtomicBool>::default();
         let intake = Arc::new(Intake::new(Instant::now()));
         let ticks = Arc::<Ticks>::default();
-        let events =
-            Events { queue, is_catching_up: is_catching_up.clone(), intake: intake.clone(), ticks: ticks.clone() };
+        let events = Events {
+            queue,
+            is_catching_up: is_catching_up.clone(),
+            intake: intake.clone(),
+            ticks: ticks.clone(),
+        };
         let [messages, requests, reads, waits, open_syncs] =
             [MESSAGES_BYTES, REQUESTS, READS, WAITS, BUSY_OPEN_SYNCS].map(Budget::new);
         let (sender, replies) = (Arc::new(sender), Replies::default());

@@ -250,7 +250,9 @@ impl Driver {
         let is_due = pace.is_due(began, disk.has_written()) || backlog.has_full_group();
         if is_due && (count > 0 || backlog.is_gathering()) {
             pace.note_turn(began);
-            events.ticks.set_due(pace.plan_tick(began, events.ticks.is_crowded(began) && !has_more));
+            events
+                .ticks
+                .set_due(pace.plan_tick(began, events.ticks.is_crowded(began) && !has_more));
             backlog.release_group();
         }
         metrics.group_events.observe(count.into());

@@ -11,7 +11,7 @@ use axum::{
     body::Body,
     extract::State,
     http::{
-        HeaderMap, HeaderValue, StatusCode,
+        HeaderMap, HeaderName, HeaderValue, StatusCode,
         header::{CONTENT_LENGTH, CONTENT_TYPE},
     },
     response::IntoResponse,
@@ -53,7 +53,10 @@ enum Answer {
     request_body(description = "An encoded `SyncRequest`", content(("application/octet-stream"))),
     responses((
         status = OK, description = "An encoded `SyncReply`", content(("application/octet-stream")),
-        headers(("packs-at" = String, description = "Where to look for packs first, if there is a cache")),
+        headers(
+            ("packs-at" = String, description = "Where to look for packs first, if there is a cache"),
+            ("plain-after-tls" = String, description = "If present, a pack may be asked for by plain HTTP on this TCP connection, which ends its TLS"),
+        ),
     ), (
         status = ACCEPTED, description = "The request had a piece of a batch. These bits say which others the edge lacks.",
         content(("application/octet-stream")),
@@ -85,6 +88,7 @@ pub(super) async fn sync(
     let headers = [
         (CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
         (CONTENT_LENGTH, length.into()),
+        (HeaderName::from_static("plain-after-tls"), HeaderValue::from_static("1")),
     ];
     let chunks = futures_util::stream::iter(chunks.into_iter().map(Ok::<_, Infallible>));
     let revision = Some(service.charter.borrow().revision()).filter(|&revision| revision > 0);

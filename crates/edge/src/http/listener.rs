@@ -2,8 +2,16 @@
 //!
 //! A connection's first byte says whether it is TLS, which has the whole API, or plain HTTP, which
 //! has only packs and the probes, and under `--local-pages` the syncs of pages on this machine.
+//! A device may also go on from TLS to plain HTTP, which spares its pack a second connection. There
+//! is no way back, and nothing of the TLS session or its token is kept.
 
-use std::{future, io, os::fd::{AsRawFd, RawFd}, pin::pin, sync::Arc, time::Duration};
+use std::{
+    io,
+    os::fd::{AsRawFd, RawFd},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{
     Router,
@@ -58,7 +66,8 @@ pub(crate) fn accept_clients(
 ) -> impl Future<Output = ()> + use<> {
     let router = router(service.clone());
     let pages = service.serves_local_pages.then(|| local_pages_router(service.clone()));
-    let local = |bell| Local { router: router.clone(), pages: pages.clone(), line: Line::default(), bell };
+    let local =
+        |bell| Local { router: router.clone(), pages: pages.clone(), line: Line::default(), bell };
     count_work(accept(listener, service, threads.dispatcher(local)))
 }
 
@@ -132,9 +141,7 @@ impl Guest {
     async fn is_stranger_in_a_crowd(&self) {
         loop {
             self.limit.crowding().await;
-            if self.visitor.requests() > 0 {
-                future::pending().await
-            } else if !self.reader.is_waiting() {
+            if self.visitor.requests() == 0 && !self.reader.is_waiting() {
                 return;
             }
         }
@@ -188,7 +195,13 @@ async fn serve(
     let turn = service.admission_control.pass(&local.line, &service.inbox).await;
     let turn = turn.inspect_err(|_| _ = service.metrics.turned_away_connections.inc())?;
     // Boxed, so that the thousands who may wait for admission are small.
-    Box::pin(converse(stream, &local.router, turn, guest, service)).await
+    let Some(mut socket) = Box::pin(converse(stream, &local.router, turn, guest, service)).await?
+    else {
+        return Ok(());
+    };
+    guest.visitor.forget();
+    guest.reader.note_holds_only_files();
+    Box::pin(plain::answer_requests(&mut socket, service, false)).await.map(drop)
 }
 
 async fn serve_plain(
@@ -212,14 +225,15 @@ async fn serve_plain(
     answered.map(drop).map_err(io::Error::other)
 }
 
+/// Serves TLS. Gives the socket back if the client has gone on to plain HTTP.
 async fn converse(
     stream: TcpStream,
     router: &Router,
     turn: Turn,
     guest: &Guest,
     service: &Arc<Service>,
-) -> io::Result<()> {
-    let socket = guest.socket(stream, service);
+) -> io::Result<Option<Socket>> {
+    let socket = guest.socket(stream, service).pause_before(plain::REQUEST_START);
     let tls = service.keyring.keys().tls.clone();
     let mut stream = match &service.public_certificate {
         Some(public) => within(HANDSHAKE_LIMIT, Box::pin(public.accept(socket, &tls))).await?,
@@ -227,9 +241,11 @@ async fn converse(
     };
     stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
     let answered = answer_requests(&mut stream, router, turn, guest, service).await;
-    if answered.map_err(io::Error::other)? == Ending::Evicted {
+    if stream.get_ref().0.is_paused() {
+        return Ok(Some(stream.into_inner().0.resume()));
+    } else if answered.map_err(io::Error::other)? == Ending::Evicted {
         service.metrics.evicted_connections.inc();
-        return Ok(());
+        return Ok(None);
     }
 
     // Closing with bytes unread would reset the connection, and a client that is still sending a
@@ -237,7 +253,7 @@ async fn converse(
     let mut nowhere = tokio::io::sink();
     let linger = within(LINGER_LIMIT, tokio::io::copy(stream.get_mut().0, &mut nowhere));
     service.stopping.run_until_cancelled(linger).await;
-    Ok(())
+    Ok(None)
 }
 
 #[derive(PartialEq, Eq)]

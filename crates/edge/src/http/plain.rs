@@ -24,6 +24,9 @@ use crate::{
     socket::{Socket, within},
 };
 
+/// Where this comes in place of a TLS record, TLS has ended. No record begins so, and ciphertext does
+/// once in 2^112 reads.
+pub(super) const REQUEST_START: &[u8] = b"GET /v1/packs/";
 /// Room for what a CDN adds. A device's request has about 100 bytes.
 const HEAD_BYTES_MAX: usize = 16 << 10;
 const HEADERS_MAX: usize = 64;

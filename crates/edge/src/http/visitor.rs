@@ -107,6 +107,12 @@ impl Visitor {
         visit.is_surplus || visit.stranger.0 > STRANGER_BYTES / 2
     }
 
+    /// Makes this a connection that has shown no token, and counts against no subject.
+    pub fn forget(&self) {
+        let mut visit = lock(&self.0);
+        (visit.token, visit.place, visit.requests) = (None, None, 0);
+    }
+
     pub fn verify(
         &self,
         token: &str,

@@ -47,6 +47,17 @@ pub(crate) struct Socket {
     read_ahead: Bytes,
     /// A read has found that the other end has closed.
     has_ended: bool,
+    pause: Pause,
+}
+
+/// Lets one protocol follow another on the same connection.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pause {
+    Never,
+    /// At a read that begins with these bytes.
+    Before(&'static [u8]),
+    /// That read is in `read_ahead`.
+    Reached,
 }
 
 /// Where sockets count their bytes.
@@ -80,12 +91,30 @@ impl Socket {
             wait: None,
             read_ahead: Bytes::new(),
             has_ended: false,
+            pause: Pause::Never,
         }
     }
 
     /// Tells `reader` whenever a write waits.
     pub fn read_by(mut self, reader: Arc<Reader>) -> Self {
         self.reader = Some(reader);
+        self
+    }
+
+    /// Makes the socket seem closed, in both directions, once a read begins with `marker`.
+    pub fn pause_before(mut self, marker: &'static [u8]) -> Self {
+        self.pause = Pause::Before(marker);
+        self
+    }
+
+    /// Whether it has met the marker of [`Self::pause_before`].
+    pub fn is_paused(&self) -> bool {
+        self.pause == Pause::Reached
+    }
+
+    /// Ends a pause. The next read begins with the marker.
+    pub fn resume(mut self) -> Self {
+        self.pause = Pause::Never;
         self
     }
 
@@ -160,7 +189,9 @@ impl AsyncRead for Socket {
         cx: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        if self.read_ahead.is_empty() {
+        if self.is_paused() {
+            return Poll::Ready(Ok(()));
+        } else if self.read_ahead.is_empty() {
             let mut space = [MaybeUninit::uninit(); READ_AHEAD_BYTES];
             let mut space = ReadBuf::uninit(&mut space);
             let poll = Pin::new(&mut self.stream).poll_read(cx, &mut space);
@@ -168,7 +199,11 @@ impl AsyncRead for Socket {
             self.has_ended |= poll.is_ready() && read.is_empty();
             ready!(self.reading.watch(cx, poll))?;
             self.wire.received.inc_by(read.len() as u64);
-            let (asked, ahead) = read.split_at(read.len().min(buffer.remaining()));
+            if matches!(self.pause, Pause::Before(marker) if read.starts_with(marker)) {
+                self.pause = Pause::Reached;
+            }
+            let room = if self.is_paused() { 0 } else { buffer.remaining() };
+            let (asked, ahead) = read.split_at(read.len().min(room));
             buffer.put_slice(asked);
             self.read_ahead = Bytes::copy_from_slice(ahead);
         } else if self.read_ahead.len() <= buffer.remaining() {
@@ -193,7 +228,7 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         // TLS would say goodbye, and the other end's kernel would answer with a reset.
-        if self.has_ended {
+        if self.has_ended || self.is_paused() {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
         let poll = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
@@ -209,6 +244,9 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        if self.is_paused() {
+            return Poll::Ready(Ok(()));
+        }
         Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }

@@ -128,7 +128,8 @@ impl Socket {
 
 /// The next burst, for a link that has taken `sent_bytes` in `elapsed`.
 fn burst_bytes(sent_bytes: u64, elapsed: Duration) -> u32 {
-    static GIFT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| crate::ticks::knob("GIFT", 0));
+    static GIFT: std::sync::LazyLock<u64> =
+        std::sync::LazyLock::new(|| crate::ticks::knob("GIFT", 0));
     if *GIFT > 0 {
         return BURST_BYTES_MAX;
     }

@@ -80,7 +80,7 @@ fn send_over(
     cluster: &Cluster,
     subject: &str,
     request: &str,
-) -> impl Read + Write + use<> {
+) -> StreamOwned<ClientConnection, TcpStream> {
     let token = cluster.folder.signer().unwrap().mint(subject, "phone", 0, PATIENCE);
     let config = Arc::new(trusting(cluster).with_no_client_auth());
     let tls = ClientConnection::new(config, "localhost".try_into().unwrap()).unwrap();
@@ -233,6 +233,25 @@ fn one_phone_holds_only_a_few_connections_however_slow_it_is() {
     assert_eq!(cluster.client(0, "honest", "phone").sync(&impressions(7, 1)).status, 200);
     drop(slow);
     eventually("its places are free again", || another().status == 200);
+}
+
+#[test]
+fn a_connection_that_leaves_tls_serves_only_packs_and_keeps_nothing_of_its_token() {
+    let cluster = Cluster::start(PINECREST, 1);
+    load_ads(&cluster, 1000);
+    let (fetch, address) = (named_pack(&cluster), &cluster.folder.file().edges[0].client);
+    let leave_tls = |_| {
+        let mut tls = send_over(connect(address), &cluster, "ann", "HEAD /v1/edges HTTP/1.1");
+        let mut head = [0; 1000];
+        assert!(tls.read(&mut head).unwrap() > 0 && head.starts_with(b"HTTP/1.1 200"));
+        let mut plain = Plain::over(tls.sock);
+        assert_is_pack(&plain.ask("GET", &path_of(&fetch), &[]).body, fetch.clone());
+        plain
+    };
+    // More than one subject may hold.
+    for mut plain in Vec::from_iter((0..10).map(leave_tls)) {
+        assert!(plain.ask("GET", "/v1/edges", &[]).fails(400, "invalid").contains("use https"));
+    }
 }
 
 #[test]
