@@ -40,13 +40,22 @@ pub struct Https {
 
 /// One connection, closed when this is dropped.
 pub struct Connection {
-    sender: http1::SendRequest<Full<Bytes>>,
     host: String,
     patience: Patience,
-    driver: Option<AbortOnDropHandle<hyper::Result<()>>>,
+    /// `None` once it has hung up.
+    open: Option<Open>,
+    /// Whether the last answer said that [`Self::leave_tls`] would be understood.
+    may_leave_tls: bool,
+}
+
+struct Open {
+    sender: http1::SendRequest<Full<Bytes>>,
+    /// Ends once `sender` is dropped, and gives the socket.
+    driver: AbortOnDropHandle<hyper::Result<Box<dyn Stream>>>,
 }
 
 /// A step fails once nothing has crossed `link` for `silence`.
+#[derive(Clone)]
 struct Patience {
     silence: Duration,
     link: Arc<Link>,
@@ -136,7 +145,8 @@ impl Https {
         let name = ServerName::try_from(name.to_owned()).map_err(broken)?;
         let socket = BufReader::with_capacity(READ_BYTES, socket);
         let stream = patience.within(self.tls.connect(name, socket)).await?;
-        Connection::over(stream, host, patience).await
+        Connection::over(stream, |tls| Box::new(tls.into_inner().0.into_inner()), host, patience)
+            .await
     }
 }
 
@@ -167,29 +177,39 @@ impl Connection {
     /// Connects to `host:port` without TLS.
     pub async fn plain(host: &str, silence: Duration, link: &Arc<Link>) -> Result<Self, CallError> {
         let patience = Patience { silence, link: link.clone() };
-        Self::over(patience.open(host).await?, host, patience).await
+        Self::over(patience.open(host).await?, |socket| Box::new(socket), host, patience).await
     }
 
-    async fn over(
-        stream: impl Stream + 'static,
+    /// Hangs up, and gives a connection without TLS on the same socket, if the edge has offered that.
+    pub async fn leave_tls(&mut self) -> Option<Self> {
+        let Open { sender, driver } = self.open.take().filter(|_| self.may_leave_tls)?;
+        drop(sender);
+        let socket = driver.await.ok()?.ok()?;
+        Self::over(socket, |socket| socket, &self.host, self.patience.clone()).await.ok()
+    }
+
+    async fn over<S: Stream + 'static>(
+        stream: S,
+        socket_of: fn(S) -> Box<dyn Stream>,
         host: &str,
         patience: Patience,
     ) -> Result<Self, CallError> {
         let handshake =
             http1::Builder::new().max_buf_size(BUFFER_BYTES_MAX).handshake(TokioIo::new(stream));
         let (sender, driver) = patience.within(handshake).await?;
-        let driver = Some(AbortOnDropHandle::new(tokio::spawn(driver)));
-        Ok(Self { sender, host: host.into(), patience, driver })
+        let driver = async move { Ok(socket_of(driver.without_shutdown().await?.io.into_inner())) };
+        let open = Some(Open { sender, driver: AbortOnDropHandle::new(tokio::spawn(driver)) });
+        Ok(Self { host: host.into(), patience, open, may_leave_tls: false })
     }
 
     /// Closes it. [`Self::is_closed`] says so from then on.
     pub fn hang_up(&mut self) {
-        self.driver = None;
+        self.open = None;
     }
 
     /// Whether it can take no more calls.
     pub fn is_closed(&self) -> bool {
-        self.driver.is_none() || self.sender.is_closed()
+        self.open.as_ref().is_none_or(|open| open.sender.is_closed())
     }
 
     /// The whole body of a successful answer.
@@ -247,8 +267,10 @@ impl Connection {
         &mut self,
         request: Request<Full<Bytes>>,
     ) -> Result<Response<Incoming>, CallError> {
-        self.patience.within(self.sender.ready()).await?;
-        let response = self.patience.within(self.sender.send_request(request)).await?;
+        let Open { sender, .. } = self.open.as_mut().ok_or_else(|| broken("it has hung up"))?;
+        self.patience.within(sender.ready()).await?;
+        let response = self.patience.within(sender.send_request(request)).await?;
+        self.may_leave_tls = response.headers().contains_key("plain-after-tls");
         self.patience.note(response.status());
         Ok(response)
     }

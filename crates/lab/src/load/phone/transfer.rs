@@ -120,6 +120,10 @@ impl<'a, Take: FnMut(&mut Fetch, &[u8]) -> Result<bool, Wrong>> Transfer<'a, Tak
         let connection = if source == Source::Tls {
             attempt.reconnect(run, self.tls).await?;
             &mut *self.tls
+        } else if source == Source::Plain
+            && let Some(connection) = self.tls.leave_tls().await
+        {
+            plain.insert(connection)
         } else {
             // Most syncs end with the pack, and an idle connection costs the edge memory meanwhile.
             self.tls.hang_up();
