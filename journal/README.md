@@ -85,6 +85,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [slow-links](slow-links.md): playing a phone's link, and what that showed
 - [serving-packs](serving-packs.md): `sendfile` against TLS, and thousands of slow readers in bounded memory
 - [network-threads](network-threads.md): bursts that follow the link, tokens checked once, more threads, the allocator, and shared streams
+- [ticks](ticks.md): spending the wait to save CPU, one connection for a return, and what is left of its cost
 - [what-a-connection-costs](what-a-connection-costs.md): the network's thread beside the floor, cold caches, and fewer wake-ups
 - [many-machines](many-machines.md): checking a load that a thousand machines play
 - [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [admission-and-large-jobs](admission-and-large-jobs.md), [a-backlog-that-outran-its-keeper](a-backlog-that-outran-its-keeper.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)

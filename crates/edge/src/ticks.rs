@@ -22,11 +22,7 @@ use mio::{Events, Interest, Poll, Registry, Token, Waker, unix::SourceFd};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A return takes three or four, and a roamer's two more (`journal/ticks.md`).
-pub(crate) static TICK: std::sync::LazyLock<Duration> =
-    std::sync::LazyLock::new(|| Duration::from_millis(knob("TICK", 25)));
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(format!("DW_{name}")).map_or(default, |it| it.parse().unwrap())
-}
+pub(crate) const TICK: Duration = Duration::from_millis(25);
 /// So many different devices within [`CROWD_TIME`] are a crowd. One that syncs in a loop is none.
 const CROWD_DEVICES: usize = 8;
 const CROWD_TIME: Duration = Duration::from_secs(1);
@@ -79,7 +75,7 @@ impl Ticks {
 
     pub fn is_crowded(&self, now: Instant) -> bool {
         let devices = lock(&self.devices);
-        devices.len() == CROWD_DEVICES && now < devices[0].1 + CROWD_TIME && !TICK.is_zero()
+        devices.len() == CROWD_DEVICES && now < devices[0].1 + CROWD_TIME
     }
 
     /// Ends every thread's rest, since the core has answers for them.
@@ -103,12 +99,12 @@ impl Rest {
     pub fn take(&mut self, on_served: impl FnOnce()) {
         let now = Instant::now();
         // A core that lets a whole tick pass has nothing to do, or has a large job.
-        let Some(due) = self.ticks.due().filter(|&due| now < due + *TICK) else { return };
+        let Some(due) = self.ticks.due().filter(|&due| now < due + TICK) else { return };
         if !HAS_WORKED.replace(false) {
             if due <= now && self.served.replace(due) != Some(due) {
                 on_served();
             }
-            let end = if now < due { due } else { due + *TICK };
+            let end = if now < due { due } else { due + TICK };
             _ = self.bell.poll(&mut self.events, Some(end - now));
         }
         // With a task to run, the runtime looks at its sockets without waiting, and comes back here.
@@ -143,7 +139,36 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        io::Write,
+        os::{fd::AsRawFd, unix::net::UnixStream},
+    };
+
     use super::*;
+
+    /// A tick that would outlast any test.
+    fn far_off() -> Arc<Ticks> {
+        let ticks = Arc::<Ticks>::default();
+        ticks.set_due(Some(Instant::now() + Duration::from_secs(3600)));
+        ticks
+    }
+
+    #[tokio::test]
+    async fn a_rest_ends_with_the_cores_turn_or_a_servers_bytes_and_none_follows_work() {
+        let ticks = far_off();
+        let (mut rest, bell) = ticks.new_rest().unwrap();
+        let not_due = || panic!("the tick is not due");
+        count_work(async {}).await;
+        rest.take(not_due);
+        ticks.ring();
+        rest.take(not_due);
+        let (mut server, socket) = UnixStream::pair().unwrap();
+        bell.ring_for(socket.as_raw_fd());
+        // A new socket has room to write.
+        rest.take(not_due);
+        server.write_all(b"GET").unwrap();
+        rest.take(not_due);
+    }
 
     #[test]
     fn a_crowd_is_many_different_devices_and_ends_with_them() {

@@ -57,8 +57,8 @@ impl Pace {
         let next = match self.next_tick {
             // A full group has gone early.
             Some(due) if began < due => due,
-            Some(due) if began < due + *TICK => (due + *TICK).max(began + *TICK / 2),
-            _ => began + *TICK,
+            Some(due) if began < due + TICK => (due + TICK).max(began + TICK / 2),
+            _ => began + TICK,
         };
         self.next_tick = is_crowded.then_some(next);
         self.next_tick
@@ -76,7 +76,7 @@ impl Pace {
     pub fn pause(&self, now: Instant) -> Duration {
         match self.next_tick {
             // The clients' thread ends it sooner, unless it cannot get through its sockets.
-            Some(due) => (due + *TICK / 2).saturating_duration_since(now),
+            Some(due) => (due + TICK / 2).saturating_duration_since(now),
             None => self.rested_at.saturating_duration_since(now).saturating_sub((BURST - 1) * GAP),
         }
     }
@@ -140,6 +140,19 @@ mod tests {
         let mut pace = Pace::new(now);
         (0..1000).for_each(|_| pace.note_turn(now));
         assert_eq!(pace.pause(now), GAP);
+    }
+
+    #[test]
+    fn ticks_keep_their_beat_and_end_with_the_crowd() {
+        let now = Instant::now();
+        let mut pace = Pace::new(now);
+        assert_eq!(pace.plan_tick(now, true), Some(now + TICK));
+        assert!(!pace.is_due(now + TICK * 3 / 4, true) && pace.is_due(now + TICK, false));
+        assert_eq!(pace.plan_tick(now + TICK / 2, true), Some(now + TICK));
+        assert_eq!(pace.plan_tick(now + TICK * 5 / 4, true), Some(now + 2 * TICK));
+        assert_eq!(pace.plan_tick(now + 10 * TICK, true), Some(now + 11 * TICK));
+        assert_eq!(pace.plan_tick(now + 11 * TICK, false), None);
+        assert_eq!(pace.pause(now + 11 * TICK), Duration::ZERO);
     }
 
     #[test]

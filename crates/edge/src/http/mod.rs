@@ -89,6 +89,7 @@ use crate::{
     network::Network,
     packs::Packs,
     public_certificate::PublicCertificate,
+    socket::Bursts,
     tokens::IssuerKeys,
     webhooks::Hooks,
 };
@@ -113,7 +114,7 @@ pub(crate) struct Service {
     pub batch_pieces: std::sync::Mutex<driftwood_protocol::batch_pieces::KeptPieces>,
     pub write_room: WriteRoom,
     /// The kernel's memory for packs on fast links.
-    pub large_bursts: Budget,
+    pub bursts: Bursts,
     pub admission_control: AdmissionControl,
     pub retry_slots: RetrySlots,
     pub streams: Streams,

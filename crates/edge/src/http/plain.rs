@@ -174,7 +174,7 @@ impl Exchange {
             Content::Pack(pack, range) if self.wants_body => {
                 socket.write_prefix(&head).await?;
                 let sent = &service.metrics.pack_sent_bytes;
-                socket.send_file(&pack.file, range.clone(), &service.large_bursts, sent).await
+                socket.send_file(&pack.file, range.clone(), &service.bursts, sent).await
             }
             Content::Json(json) if self.wants_body => {
                 head.extend(json);

@@ -18,7 +18,7 @@ use std::{
 use bytes::{Buf, Bytes};
 pub(crate) use listen::{accept, bind, listen, prepare_for_clients};
 use prometheus_client::metrics::counter::Counter;
-pub(crate) use send_file::LARGE_BURSTS_BYTES;
+pub(crate) use send_file::Bursts;
 use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},

@@ -1,7 +1,8 @@
 //! Sends a file in bursts that follow the link's speed.
 //!
 //! A burst is handed to the kernel once the last has nearly left. So a slow link holds little of the
-//! kernel's memory, and a fast one costs few wake-ups (`journal/network-threads.md`).
+//! kernel's memory, and a fast one costs few wake-ups (`journal/network-threads.md`). While
+//! nearly all links are fast, a new one is taken to be, and gets a pack in one call (`journal/ticks.md`).
 //!
 //! Invariant: a socket with more than [`UNSENT_BYTES`] queued by one burst holds a share of a budget
 //! and counts as waiting for its reader, so it is timed, and is reset if it is dropped.
@@ -13,6 +14,7 @@ use std::{
     num::NonZero,
     ops::Range,
     os::unix::fs::FileExt,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
     task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
@@ -32,7 +34,7 @@ use super::{
 use crate::budget::Budget;
 
 /// The bound on all bursts together that are larger than [`UNSENT_BYTES`].
-pub(crate) const LARGE_BURSTS_BYTES: usize = 32 << 20;
+const LARGE_BURSTS_BYTES: usize = 32 << 20;
 /// A burst is what the link carries in this time.
 const BURST_TIME: Duration = Duration::from_millis(50);
 const BURST_BYTES_MIN: u32 = 32 << 10;
@@ -42,21 +44,65 @@ const BUFFERED_BYTES: u64 = 192 << 10;
 /// How much of a file is copied at a time, where the kernel cannot send it.
 const COPY_BYTES: u64 = 32 << 10;
 
+/// A download is fast if it takes no longer than this, and its bytes at that rate.
+const FAST_START: Duration = Duration::from_millis(100);
+const FAST_BYTES_PER_S: f64 = 10e6;
+/// A slow download takes away the credit of so many fast ones, and a new link is trusted at so much credit.
+const SLOW_DEBIT: u32 = 8;
+const CREDIT_MAX: u32 = 64;
+
+/// What the downloads of one edge share.
+pub(crate) struct Bursts {
+    large: Budget,
+    credit: AtomicU32,
+}
+
+impl Default for Bursts {
+    fn default() -> Self {
+        Self { large: Budget::new(LARGE_BURSTS_BYTES), credit: 0.into() }
+    }
+}
+
+impl Bursts {
+    /// For a link of unknown speed. A part of the budget is kept for those that have shown theirs.
+    fn first_bytes(&self) -> u32 {
+        let is_trusted = self.credit.load(Relaxed) >= SLOW_DEBIT;
+        if is_trusted && self.large.left() > LARGE_BURSTS_BYTES / 8 {
+            BURST_BYTES_MAX
+        } else {
+            UNSENT_BYTES
+        }
+    }
+
+    fn note_download(&self, bytes: u64, took: Duration) {
+        let is_fast = took <= FAST_START + Duration::from_secs_f64(bytes as f64 / FAST_BYTES_PER_S);
+        if bytes > 2 * BUFFERED_BYTES {
+            self.credit.update(Relaxed, Relaxed, |credit| match is_fast {
+                true => CREDIT_MAX.min(credit + 1),
+                false => credit.saturating_sub(SLOW_DEBIT),
+            });
+        }
+    }
+}
+
 impl Socket {
     /// Writes `range` of a file, and counts it in `sent`. Fails if the file ends before it.
     pub async fn send_file(
         &mut self,
         file: &File,
         range: Range<u64>,
-        large_bursts: &Budget,
+        bursts: &Bursts,
         sent: &Counter,
     ) -> io::Result<()> {
         let (began, mut rest) = (Instant::now(), range.clone());
         while !rest.is_empty() {
             // Other systems' `sendfile` reports a partial write in another way.
             let bytes = if self.tcp().is_some() && cfg!(target_os = "linux") {
-                let burst = burst_bytes(rest.start - range.start, began.elapsed());
-                self.send_burst(file, &rest, burst, large_bursts, sent).await?
+                let burst = match rest.start - range.start {
+                    0 => bursts.first_bytes(),
+                    sent_bytes => burst_bytes(sent_bytes, began.elapsed()),
+                };
+                self.send_burst(file, &rest, burst, &bursts.large, sent).await?
             } else {
                 let mut chunk = vec![0; COPY_BYTES.min(rest.end - rest.start) as usize];
                 file.read_exact_at(&mut chunk, rest.start)?;
@@ -66,6 +112,7 @@ impl Socket {
             };
             rest.start += bytes as u64;
         }
+        bursts.note_download(range.end - range.start, began.elapsed());
         Ok(())
     }
 
@@ -128,11 +175,6 @@ impl Socket {
 
 /// The next burst, for a link that has taken `sent_bytes` in `elapsed`.
 fn burst_bytes(sent_bytes: u64, elapsed: Duration) -> u32 {
-    static GIFT: std::sync::LazyLock<u64> =
-        std::sync::LazyLock::new(|| crate::ticks::knob("GIFT", 0));
-    if *GIFT > 0 {
-        return BURST_BYTES_MAX;
-    }
     if sent_bytes <= BUFFERED_BYTES {
         return UNSENT_BYTES;
     }
@@ -163,6 +205,20 @@ mod tests {
         assert_eq!(burst(12_192, 1000), 600 << 10);
         assert!(burst(1250, 1000) <= UNSENT_BYTES);
         assert_eq!(burst(1250, 10_000), BURST_BYTES_MIN);
+    }
+
+    #[test]
+    fn a_new_link_is_trusted_only_while_nearly_all_are_fast_and_the_budget_lasts() {
+        let bursts = Bursts::default();
+        let download = |ms| bursts.note_download(2 << 20, Duration::from_millis(ms));
+        for _ in 0..100 {
+            [50, 50, 50, 2000].into_iter().for_each(download);
+            assert_eq!(bursts.first_bytes(), UNSENT_BYTES);
+        }
+        (0..SLOW_DEBIT).for_each(|_| download(50));
+        assert_eq!(bursts.first_bytes(), BURST_BYTES_MAX);
+        let _held = bursts.large.try_take(LARGE_BURSTS_BYTES / 8 * 7);
+        assert_eq!(bursts.first_bytes(), UNSENT_BYTES);
     }
 
     #[cfg(target_os = "linux")]
