@@ -173,7 +173,7 @@ impl Chunk {
     pub fn cut_at(&mut self, limit: usize) -> bool {
         let is_within = !self.is_down || self.offset + self.bytes.len() <= limit;
         if !is_within {
-            self.bytes.truncate(limit - self.offset);
+            self.bytes.truncate(limit.saturating_sub(self.offset));
         }
         is_within
     }
