@@ -21,6 +21,17 @@ pub trait Storage {
     /// Sets the value under `key`.
     fn put(&mut self, key: &[u8], value: &[u8]);
 
+    /// The same, for a long value that the caller has no more use for. A store may save a copy.
+    fn put_owned(&mut self, key: &[u8], value: Vec<u8>) {
+        self.put(key, &value);
+    }
+
+    /// Whether this commit will move the store's recent writes to where they cost more. Whatever is
+    /// to be deleted soon is best deleted now.
+    fn is_compacting(&self) -> bool {
+        false
+    }
+
     /// Removes `key`, if it is there.
     fn delete(&mut self, key: &[u8]);
 

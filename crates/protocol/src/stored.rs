@@ -14,7 +14,14 @@ use crate::{OpenError, Storage, WireError, storage::require, wire};
 const TAG: u8 = 1;
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, vec![TAG]).expect("stored types serialize").into()
+    encode_with_room(value, 0).into()
+}
+
+/// For a value that is known to take up to so many bytes, with whatever is appended to it.
+pub(crate) fn encode_with_room(value: &impl Serialize, room_bytes: usize) -> Vec<u8> {
+    let mut record = Vec::with_capacity(1 + room_bytes);
+    record.push(TAG);
+    postcard::to_extend(value, record).expect("stored types serialize")
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, WireError> {

@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::manifest::{MANIFEST_KEY, Manifest};
 use crate::version::StoredVersion;
 use crate::witness::{HEAD_KEY, Head};
-use crate::{Held, StoreError, folder, log, pages};
+use crate::{StoreError, folder, log, pages};
 
 pub(crate) const FILE_NAME: &str = "driftwood.db";
 
@@ -276,10 +276,34 @@ impl Database {
         keys.take_while(|key| !is_beyond(key)).take(limit).collect()
     }
 
-    pub(crate) fn apply(&self, writes: &Held) -> Result<(), StoreError> {
-        writes.iter().try_for_each(|(key, value)| {
-            value.map_or_else(|| self.delete(key), |value| self.put(key, value)).map(drop)
-        })
+    /// Makes `writes`, which are in the order of their keys.
+    pub(crate) fn apply<'a>(
+        &self,
+        writes: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) -> Result<(), StoreError> {
+        // Most keys that a redo log deletes never came here. One look at the next stored key
+        // passes over all that lie before it.
+        let mut next_stored = Some(Vec::new());
+        for (key, value) in writes {
+            if let Some(value) = value {
+                self.put(key, value)?;
+                continue;
+            }
+            if next_stored.as_deref().is_some_and(|stored| stored < key) {
+                next_stored = self.first_key_from(key)?;
+            }
+            if next_stored.as_deref() == Some(key) {
+                self.delete(key)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn first_key_from(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        let sql = "SELECT key FROM entries WHERE key >= ? ORDER BY key LIMIT 1";
+        let mut statement = self.connection.prepare_cached(sql)?;
+        let mut rows = statement.query([key])?;
+        rows.next()?.map(|row| Ok(blob(row, 0)?.to_vec())).transpose()
     }
 
     /// Checks the two keys between which a search for `key` ends.

@@ -1,6 +1,6 @@
 //! Writes that wait in memory: for a disk that has no room for them, or behind the redo log.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use driftwood_protocol::Storage;
 
@@ -8,7 +8,24 @@ use crate::database::Visit;
 
 /// Each key's new value; `None` deletes it.
 #[derive(Default)]
-pub struct Held(BTreeMap<Vec<u8>, Option<Vec<u8>>>);
+pub struct Held(BTreeMap<Key<'static>, Option<Vec<u8>>>);
+
+/// Ordered as its bytes are. The first sixteen lie in the map's own nodes, so a search seldom follows a pointer.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Key<'a> {
+    start: (u64, u64),
+    bytes: Cow<'a, [u8]>,
+}
+
+impl<'a> Key<'a> {
+    fn new(bytes: impl Into<Cow<'a, [u8]>>) -> Self {
+        let (bytes, mut start) = (bytes.into(), [0; 16]);
+        let len = bytes.len().min(start.len());
+        start[..len].copy_from_slice(&bytes[..len]);
+        let start = u128::from_be_bytes(start);
+        Self { start: ((start >> 64) as u64, start as u64), bytes }
+    }
+}
 
 struct Over<'a> {
     held: &'a mut Held,
@@ -23,7 +40,7 @@ impl Held {
 
     /// Each key, in order, with its new value or `None`.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], Option<&[u8]>)> {
-        self.0.iter().map(|(key, value)| (key.as_slice(), value.as_deref()))
+        self.0.iter().map(|(key, value)| (&*key.bytes, value.as_deref()))
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -31,12 +48,13 @@ impl Held {
     }
 
     /// `None` if the key has not been written.
-    pub(crate) fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        self.0.get(key).map(Option::as_deref)
+    pub(crate) fn get<'a>(&'a self, key: &'a [u8]) -> Option<Option<&'a [u8]>> {
+        let writes: &BTreeMap<Key<'a>, _> = &self.0;
+        writes.get(&Key::new(key)).map(Option::as_deref)
     }
 
-    pub(crate) fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.0.insert(key.to_vec(), value.map(<[u8]>::to_vec));
+    pub(crate) fn set(&mut self, key: &[u8], value: Option<Vec<u8>>) {
+        self.0.insert(Key::new(key.to_vec()), value);
     }
 
     pub(crate) fn extend(&mut self, later: Self) {
@@ -45,16 +63,16 @@ impl Held {
 
     /// Visits the entries under `prefix` that `below` visits, as these writes leave them.
     pub(crate) fn scan_over(&self, prefix: &[u8], visit: Visit, below: impl FnOnce(Visit)) {
-        let from_prefix = self.0.range(prefix.to_vec()..);
+        let from_prefix = self.0.range(Key::new(prefix.to_vec())..);
         let mut written = from_prefix
-            .take_while(|(key, _)| key.starts_with(prefix))
-            .filter_map(|(key, value)| Some((key.as_slice(), value.as_deref()?)))
+            .take_while(|(key, _)| key.bytes.starts_with(prefix))
+            .filter_map(|(key, value)| Some((&*key.bytes, value.as_deref()?)))
             .peekable();
         below(&mut |key, value| {
             while let Some((key, value)) = written.next_if(|(earlier, _)| *earlier <= key) {
                 visit(key, value);
             }
-            if !self.0.contains_key(key) {
+            if self.get(key).is_none() {
                 visit(key, value);
             }
         });
@@ -63,7 +81,7 @@ impl Held {
 
     /// Makes the writes, and still holds them.
     pub fn write_to(&self, disk: &mut dyn Storage) {
-        for (key, value) in &self.0 {
+        for (key, value) in self.iter() {
             match value {
                 Some(value) => disk.put(key, value),
                 None => disk.delete(key),
@@ -74,7 +92,10 @@ impl Held {
 
 impl Storage for Over<'_> {
     fn get(&mut self, key: &[u8]) -> Option<Vec<u8>> {
-        self.held.0.get(key).cloned().unwrap_or_else(|| self.disk.get(key))
+        match self.held.get(key) {
+            Some(value) => value.map(<[u8]>::to_vec),
+            None => self.disk.get(key),
+        }
     }
 
     fn scan(&mut self, prefix: &[u8], visit: &mut dyn FnMut(&[u8], &[u8])) {
@@ -82,7 +103,7 @@ impl Storage for Over<'_> {
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.held.set(key, Some(value));
+        self.held.set(key, Some(value.to_vec()));
     }
 
     fn delete(&mut self, key: &[u8]) {

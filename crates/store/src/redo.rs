@@ -23,6 +23,8 @@ pub(crate) const FILE_NAME: &str = "driftwood.redo";
 const BLOCK_BYTES: usize = 4096;
 /// It also bounds the memory for writes that the database lacks.
 const FILE_BYTES_MAX: usize = 24 << 20;
+/// With less room than this left, the next commit goes to the database. That is known before it begins.
+const SPARE_BYTES: usize = 1 << 20;
 /// The file grows by this many zeros at a time, since a sync is cheap only if it allocates nothing.
 const GROWTH_BYTES: usize = 256 << 10;
 /// The last bytes of the file, and of each earlier length of it until records take their place.
@@ -108,7 +110,7 @@ impl RedoLog {
         writes: &Held,
         declare: impl FnOnce() -> Result<(), StoreError>,
     ) -> Result<bool, StoreError> {
-        let Some(base) = self.base else { return Ok(false) };
+        let Some(base) = self.base.filter(|_| !self.is_full()) else { return Ok(false) };
         let mut record = std::mem::take(&mut self.record);
         encode(name(base, id), writes, self.end, &mut record);
         let end = self.end + record.len();
@@ -159,6 +161,10 @@ impl RedoLog {
         file.sync_data()
     }
 
+    pub(crate) fn is_full(&self) -> bool {
+        self.end + SPARE_BYTES >= FILE_BYTES_MAX
+    }
+
     /// Where its last record ends.
     pub(crate) fn used_bytes(&self) -> usize {
         self.end
@@ -188,7 +194,7 @@ impl Replay {
         let mut replay = Self::default();
         while let Some((body, end)) = decode(bytes, replay.end, base) {
             for (key, value) in body.writes {
-                replay.writes.set(key, value.map(|it| &it[..]));
+                replay.writes.set(key, value.map(|it| it.to_vec()));
             }
             replay.end = end;
         }

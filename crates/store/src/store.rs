@@ -11,6 +11,7 @@
 //! write of the replica's. So a kill leaves it wholly old or wholly new, it can be read on a full
 //! disk, and no commit that only migrates makes the witness vouch for an old disk.
 
+use std::borrow::Cow;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -492,9 +493,17 @@ impl Store {
             && self.transaction.buffered_bytes <= BUFFERED_BYTES_MAX
     }
 
-    fn buffer(&mut self, key: &[u8], value: Option<&[u8]>) {
+    fn buffer(&mut self, key: &[u8], value: Option<Vec<u8>>) {
         self.transaction.buffered.set(key, value);
         self.transaction.wrote = true;
+    }
+
+    fn put_value(&mut self, key: &[u8], value: Cow<[u8]>) {
+        self.copies.iter_mut().for_each(|it| it.note_put(key, &value));
+        match self.buffers(key.len() + value.len()) {
+            true => self.buffer(key, Some(value.into_owned())),
+            false => self.write(|database| database.put(key, &value)),
+        }
     }
 
     /// Has the rest of the transaction go straight to the database, after all that came before.
@@ -503,8 +512,9 @@ impl Store {
         if self.attempt(|_| Ok(())).is_some() && !self.transaction.is_spilled {
             let Self { database, logged, transaction, .. } = self;
             let buffered = std::mem::take(&mut transaction.buffered);
+            let standing = logged.iter().filter(|(key, _)| buffered.get(key).is_none());
             transaction.poison =
-                database.apply(logged).and_then(|()| database.apply(&buffered)).err();
+                database.apply(standing).and_then(|()| database.apply(buffered.iter())).err();
             transaction.is_spilled = true;
         }
     }
@@ -521,7 +531,7 @@ impl Store {
             .then_some([buffered, &self.logged])
     }
 
-    fn overlaid(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+    fn overlaid<'a>(&'a self, key: &'a [u8]) -> Option<Option<&'a [u8]>> {
         self.overlays()?.into_iter().find_map(|writes| writes.get(key))
     }
 
@@ -554,11 +564,15 @@ impl Storage for Store {
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.copies.iter_mut().for_each(|it| it.note_put(key, value));
-        match self.buffers(key.len() + value.len()) {
-            true => self.buffer(key, Some(value)),
-            false => self.write(|database| database.put(key, value)),
-        }
+        self.put_value(key, value.into());
+    }
+
+    fn put_owned(&mut self, key: &[u8], value: Vec<u8>) {
+        self.put_value(key, value.into());
+    }
+
+    fn is_compacting(&self) -> bool {
+        self.redo.is_full()
     }
 
     fn delete(&mut self, key: &[u8]) {

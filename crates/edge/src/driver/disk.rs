@@ -149,6 +149,14 @@ impl Storage for Disk {
         self.with(|disk| disk.put(key, value));
     }
 
+    fn put_owned(&mut self, key: &[u8], value: Vec<u8>) {
+        self.with(|disk| disk.put_owned(key, value));
+    }
+
+    fn is_compacting(&self) -> bool {
+        !self.is_frozen() && self.store.is_compacting()
+    }
+
     fn delete(&mut self, key: &[u8]) {
         self.with(|disk| disk.delete(key));
     }

@@ -132,6 +132,8 @@ struct Unsaved {
     /// The spans that have changed or gone, each by its writer and its start.
     spans: BTreeSet<(WriterId, u64)>,
     batches: Vec<BatchId>,
+    /// Those of `batches` that [came lone](pending_log::Held::came_lone).
+    came_lone: Vec<BatchId>,
     due: Option<Millis>,
 }
 
@@ -197,7 +199,7 @@ impl Book {
     pub fn erase(self, disk: &mut dyn Storage) {
         disk.delete_prefix(&book_key(self.id, &[]));
         disk.delete_prefix(&Space::Marks.key(&[&self.id.0.to_be_bytes()]));
-        self.unsaved.batches.into_iter().for_each(|id| PendingLog::erase(id, disk));
+        PendingLog::erase_all(&self.unsaved.batches, &self.unsaved.came_lone, disk);
     }
 
     /// Gives up a provisional folded part, and counts the pending log from the summary on.
@@ -476,7 +478,10 @@ impl Book {
         spool_folded(&folded, io.disk);
         let is_spent = |it: &BatchId| self.folded_marks.covers(it.writer, it.run());
         let spent = self.lingering.extract_if(BatchId::all_of(self.id, id.writer), is_spent);
-        let spent = Vec::from_iter(spent.filter(|&id| pending.remove(id).is_some()));
+        let spent = Vec::from_iter(spent.filter_map(|id| {
+            self.unsaved.came_lone.extend(pending.remove(id)?.came_lone.then_some(id));
+            Some(id)
+        }));
         if !spent.is_empty() {
             self.unsaved.due.get_or_insert(io.now + CHECKPOINT_MS);
         }
@@ -524,9 +529,9 @@ impl Book {
         parts.iter().for_each(|part| _ = self.lingering.remove(part));
     }
 
-    /// Whether a batch has been folded, and is still on disk.
+    /// Whether a batch that came lone has been folded, and is still on disk.
     pub fn awaits_erasure(&self, id: BatchId) -> bool {
-        self.unsaved.batches.contains(&id)
+        self.unsaved.came_lone.iter().rev().any(|&it| it == id)
     }
 
     pub fn has_unsaved(&self) -> bool {
@@ -537,8 +542,9 @@ impl Book {
         self.unsaved.due = Some(at);
     }
 
-    pub fn is_checkpoint_due(&self, now: Millis) -> bool {
-        self.unsaved.due.is_some_and(|due| due <= now) || self.unsaved.batches.len() >= 500
+    pub fn is_checkpoint_due(&self, io: &Io) -> bool {
+        self.unsaved.due.is_some_and(|due| due <= io.now || io.disk.is_compacting())
+            || self.unsaved.batches.len() >= 500
     }
 
     /// Writes the folded part, and erases the batches that have gone into it.
@@ -561,7 +567,7 @@ impl Book {
         }
         let record = StoredBook { state: self.stored_state(), totals };
         disk.put(&book_key(self.id, &[]), &stored::encode(&record));
-        let Unsaved { spans, batches, .. } = std::mem::take(&mut self.unsaved);
+        let Unsaved { spans, batches, came_lone, .. } = std::mem::take(&mut self.unsaved);
         for (writer, after) in spans {
             self.folded_marks.save(self.id, writer, after, disk);
             if self.is_sealed() {
@@ -573,7 +579,7 @@ impl Book {
             }
         }
         self.log_folded(&batches, disk);
-        batches.into_iter().for_each(|id| PendingLog::erase(id, disk));
+        PendingLog::erase_all(&batches, &came_lone, disk);
     }
 }
 

@@ -9,6 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{
     EdgeId, LedgerId, Millis, OpenError, Storage, Updates, WriterId,
@@ -21,6 +22,9 @@ use crate::{
 
 /// What a batch weighs beside its size, so that a budget of bytes also bounds their number.
 const OVERHEAD_BYTES: usize = 2048;
+
+/// Room for the usual [`Header`].
+const HEADER_BYTES: usize = 32;
 
 #[derive(Default)]
 pub(in crate::edge::ledger) struct PendingLog {
@@ -58,6 +62,8 @@ struct Lone {
 pub(in crate::edge::ledger) struct Held {
     /// Its key in `lone`.
     place: Option<u64>,
+    /// Its record says that it is lone, so another record may say that it has been copied since.
+    pub came_lone: bool,
     /// How many batches came before it in this run.
     pub arrival: u64,
     /// For a keeper, the updates whose stamps were new when it came here, or to a mate. Clones write
@@ -67,7 +73,7 @@ pub(in crate::edge::ledger) struct Held {
     pub counted: Runs,
     /// The mates that have counted it, in their current sessions. At a retired edge or a former
     /// keeper, the keepers that have it.
-    pub counted_by: Vec<EdgeId>,
+    pub counted_by: SmallVec<[EdgeId; 3]>,
     /// For a carried batch, the keeper that is being asked about it.
     pub asking: Option<EdgeId>,
     /// For a carried batch, a keeper whose [third copy](crate::edge::ledger::recovery::third_copy) has it.
@@ -124,6 +130,9 @@ impl PendingLog {
                     let is_copy = flags & IS_COPY != 0;
                     let is_copy = is_copy || copied.contains(&batch.id);
                     pending.index(&batch, record.len(), admitted, (!is_copy).then_some(now));
+                    if copied.contains(&batch.id) {
+                        pending.held.entry(batch.id).and_modify(|it| it.came_lone = true);
+                    }
                     if flags & IS_WAITING != 0 {
                         pending.begin_wait(batch.id);
                     }
@@ -185,10 +194,10 @@ impl PendingLog {
         let flags = if self.is_lone(batch.id) { 0 } else { IS_COPY };
         let flags = if self.is_waiting(batch.id) { flags | IS_WAITING } else { flags };
         let header = Header { chain: batch.chain, flags, admitted };
-        disk.put(
-            &key(batch.id),
-            &[stored::encode(&(header, &batch.body)), batch.edits.clone()].concat(),
-        );
+        let mut record =
+            stored::encode_with_room(&(header, &batch.body), HEADER_BYTES + batch.bytes());
+        record.extend_from_slice(&batch.edits);
+        disk.put_owned(&key(batch.id), record);
     }
 
     fn index(&mut self, batch: &Batch, bytes: usize, admitted: Runs, stand_in_at: Option<Millis>) {
@@ -202,7 +211,16 @@ impl PendingLog {
         *self.weights_bytes.entry(id.ledger).or_default() += weight_bytes;
         let arrival = self.arrivals;
         self.arrivals += 1;
-        let held = Held { place, arrival, admitted, has_edits, weight_bytes, ..Held::default() };
+        let came_lone = place.is_some();
+        let held = Held {
+            place,
+            came_lone,
+            arrival,
+            admitted,
+            has_edits,
+            weight_bytes,
+            ..Held::default()
+        };
         self.held.insert(id, held);
     }
 
@@ -229,8 +247,13 @@ impl PendingLog {
     }
 
     pub fn erase(id: BatchId, disk: &mut dyn Storage) {
-        disk.delete(&key(id));
-        disk.delete(&key_in(Space::Copied, id));
+        Self::erase_all(&[id], &[id], disk);
+    }
+
+    /// Erases the batches `ids`, of which only some [came lone](Held::came_lone).
+    pub fn erase_all(ids: &[BatchId], came_lone: &[BatchId], disk: &mut dyn Storage) {
+        ids.iter().for_each(|&id| disk.delete(&key(id)));
+        came_lone.iter().for_each(|&id| disk.delete(&key_in(Space::Copied, id)));
     }
 
     pub fn get(&self, id: BatchId) -> Option<&Held> {
@@ -243,7 +266,7 @@ impl PendingLog {
 
     /// `edge` may no longer have what it has said of a batch.
     pub fn forget_answer(&mut self, id: BatchId, edge: EdgeId) {
-        self.get_mut(id).into_iter().for_each(|held| held.counted_by.retain(|&it| it != edge));
+        self.get_mut(id).into_iter().for_each(|held| held.counted_by.retain(|it| *it != edge));
     }
 
     pub fn len(&self) -> usize {
@@ -355,6 +378,7 @@ impl PendingLog {
         self.index(merged, merged.bytes(), admitted, None);
         self.held.entry(merged.id).and_modify(|it| {
             it.arrival = held.iter().map(|part| part.arrival).min().unwrap_or(0);
+            it.came_lone = true;
             (it.place, it.counted) =
                 (Some(place), held.iter().flat_map(|it| it.counted.iter()).collect())
         });

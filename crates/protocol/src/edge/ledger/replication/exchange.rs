@@ -386,7 +386,7 @@ impl Ledgers {
         for book in self.books.values_mut() {
             book.recent.forget_old(io.now);
             book.refill.poll(&book.mates, io);
-            if book.is_checkpoint_due(io.now) {
+            if book.is_checkpoint_due(io) {
                 book.checkpoint(&mut tree.cells, io.disk);
             }
         }
