@@ -139,7 +139,7 @@ pub struct Update {
 }
 
 /// Names the updates of one writer that lie above `after`, up to and including `last`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct BatchId {
     pub ledger: LedgerId,
     pub writer: WriterId,

@@ -67,6 +67,8 @@ impl CellList {
     /// Reads a list from the front of `bytes`, as postcard would. Nearly all of a batch's gaps are one
     /// byte each, and this takes those several times as fast.
     pub fn take_from(bytes: &mut &[u8]) -> Option<Self> {
+        /// In each of eight bytes, the bit which says that its number goes on.
+        const LONG_GAPS: u64 = u64::from_le_bytes([0x80; 8]);
         fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
             let value;
             (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
@@ -82,14 +84,16 @@ impl CellList {
             };
             let (mut keys, mut key) = (Vec::with_capacity(len.min(rest.len())), 0_i64);
             while keys.len() < len {
-                let short = rest.iter().take(len - keys.len()).take_while(|&&it| it < 0x80).count();
                 let mut next = |gap: u64| {
                     key = key.wrapping_add(gap.cast_signed());
                     key
                 };
-                match rest.split_off(..short)? {
-                    [] => keys.push(next(take(&mut rest)?)),
-                    gaps => keys.extend(gaps.iter().map(|&gap| next(gap.into()))),
+                match rest.split_first_chunk::<8>().filter(|_| keys.len() + 8 <= len) {
+                    Some((&gaps, after)) if u64::from_le_bytes(gaps) & LONG_GAPS == 0 => {
+                        keys.extend_from_slice(&gaps.map(|gap| next(gap.into())));
+                        rest = after;
+                    }
+                    _ => keys.push(next(take(&mut rest)?)),
                 }
             }
             groups.push(Group { tally, lane, keys: Keys::Ints(keys) });

@@ -134,10 +134,11 @@ impl Views {
         }
         if !tree.risen.is_empty() {
             let (risen, unsafe_slots) = (tree.risen.take(), ledgers.withheld_slots());
+            let safe_total = ledgers.safe_totals(tree);
             tree.cells.raise(safe.replica_mut(), &risen, |slot| {
                 let mut total = tree.total_at(slot);
                 if unsafe_slots.contains(slot) {
-                    total = ledgers.safe_total(slot, tree);
+                    total = safe_total(slot);
                     if total < tree.total_at(slot) {
                         withheld.insert(slot);
                     }

@@ -109,6 +109,19 @@ pub(crate) mod defaulted {
     pub(crate) use crate::wire::{or_default as read, unless_default as write};
 }
 
+/// Bytes that stay a part of their message, and so must not be kept for long.
+pub(crate) mod uncopied {
+    use super::{Bytes, WireError};
+
+    pub(crate) fn write(bytes: &Bytes) -> Bytes {
+        bytes.clone()
+    }
+
+    pub(crate) fn read(bytes: Bytes) -> Result<Bytes, WireError> {
+        Ok(bytes)
+    }
+}
+
 /// Bulk data, in the postcard form that is also stored or hashed.
 pub(crate) mod opaque {
     use super::{Bytes, WireError};

@@ -19,7 +19,7 @@ use crate::{
     },
 };
 
-fields!(Batch => proto::Batch { id: needed, chain, body, edits } unused { under });
+fields!(Batch => proto::Batch { id: needed, chain, body: uncopied, edits } unused { under });
 fields!(Holding => proto::Holding {
     id: needed, on_disk, standing, folded: defaulted, is_evidence, admissions: defaulted,
     is_destroyed, is_unpublished, in_doubt, totals: maybe_opaque, is_copied,

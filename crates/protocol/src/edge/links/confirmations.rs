@@ -9,13 +9,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_lattice::{DotSet, Lattice};
+use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use crate::{EdgeId, batch::BatchId};
+
+/// About as many batches as a round brings in a storm.
+const ROOM_BATCHES: usize = 1024;
 
 #[derive(Default)]
 pub(in crate::edge) struct Confirmations {
     edits: BTreeMap<EdgeId, DotSet>,
-    batches: BTreeMap<BatchId, Vec<EdgeId>>,
+    batches: HashMap<BatchId, SmallVec<[EdgeId; 4]>>,
     totals: BTreeMap<BatchId, BTreeSet<EdgeId>>,
 }
 
@@ -65,7 +70,7 @@ impl Confirmations {
 
     /// The batches that `peer` has.
     pub fn held_by(&self, peer: EdgeId) -> Vec<BatchId> {
-        self.batches.iter().filter(|(_, peers)| peers.contains(&peer)).map(|(&id, _)| id).collect()
+        sorted(self.batches.iter().filter(|(_, peers)| peers.contains(&peer)).map(|(&id, _)| id))
     }
 
     /// Notes that `peer` has stored totals which count a batch, though not the batch.
@@ -96,15 +101,24 @@ impl Confirmations {
     pub fn forget(&mut self, peer: EdgeId) -> Vec<BatchId> {
         self.edits.remove(&peer);
         self.totals.values_mut().for_each(|peers| _ = peers.remove(&peer));
-        let unconfirmed = self.batches.extract_if(.., |_, peers| {
-            peers.retain(|&it| it != peer);
+        let unconfirmed = self.batches.extract_if(|_, peers| {
+            peers.retain(|&mut it| it != peer);
             peers.is_empty()
         });
-        unconfirmed.map(|(id, _)| id).collect()
+        sorted(unconfirmed.map(|(id, _)| id))
     }
 
     pub fn retain_batches(&mut self, is_needed: impl Fn(BatchId) -> bool) {
         self.batches.retain(|&id, _| is_needed(id));
         self.totals.retain(|&id, _| is_needed(id));
+        // A backlog's room is given back.
+        self.batches.shrink_to(ROOM_BATCHES.max(2 * self.batches.len()));
     }
+}
+
+/// A hash map's order must reach no result.
+fn sorted(ids: impl Iterator<Item = BatchId>) -> Vec<BatchId> {
+    let mut ids = Vec::from_iter(ids);
+    ids.sort_unstable();
+    ids
 }

@@ -267,13 +267,14 @@ impl Cells {
 
     /// How many of these cells [are new](Self::is_new).
     pub fn count_unknown(&self, group: &Group) -> usize {
-        match &group.keys {
-            Keys::Ints(keys) if keys.iter().all(|key| (0..SMALL_KEYS).contains(key)) => {
-                let known = self.small(group.tally, group.lane);
-                keys.iter().filter(|&&key| *known.get(key as usize).unwrap_or(&0) == 0).count()
-            }
-            _ => group.cells().filter(|cell| self.is_new(cell)).count(),
-        }
+        let Keys::Ints(keys) = &group.keys else {
+            return group.cells().filter(|cell| self.is_new(cell)).count();
+        };
+        let known = self.small(group.tally, group.lane);
+        let is_known =
+            |key| usize::try_from(key).is_ok_and(|it| known.get(it).is_some_and(|&it| it > 0));
+        let cell = |key: i64| Cell { tally: group.tally, lane: group.lane, key: key.into() };
+        keys.iter().filter(|&&key| !is_known(key) && self.is_new(&cell(key))).count()
     }
 
     /// The slot of each cell, a new one if need be; `None` if the application lacks any of them.
@@ -315,10 +316,12 @@ impl Cells {
         keys: &[K],
         slots: &mut Vec<Slot>,
     ) {
-        self.small_slots.get(tally).inspect(|lanes| lanes[lane as usize].warm(keys.len()));
         let (known, first) = (self.small(tally, lane), slots.len());
         let find = |key: i64| usize::try_from(key).ok().and_then(|key| known.get(key));
         slots.extend(keys.iter().map(|&key| find(key.into()).unwrap_or(&0).wrapping_sub(1)));
+        if !slots[first..].contains(&Slot::MAX) {
+            return;
+        }
         for (slot, &key) in slots[first..].iter_mut().zip(keys).filter(|(s, _)| **s == Slot::MAX) {
             *slot = self.slot(Cell { tally, lane, key: key.into().into() }, kind.combine());
         }

@@ -26,6 +26,8 @@ pub(in crate::edge::ledger) struct Slice {
     /// The updates that are in the sums.
     pub whole: Runs,
     pub slots: Vec<Slot>,
+    /// None of `slots` is above this.
+    last_slot: Slot,
     amounts: Amounts,
     /// How the cells combine: so many in this way, then so many in that.
     combines: Vec<(usize, Combine)>,
@@ -93,6 +95,7 @@ impl Slice {
         let Some(slots) = cells.slots(updates.cells()) else {
             return Self { spans, whole, ..Self::default() };
         };
+        let last_slot = cells.len().saturating_sub(1) as Slot;
         let combines = cells.combines(updates.cells(), &slots);
         let exported = match cells.has_exports() {
             true => updates.count_of(&ranges, |tally| cells.is_exported(tally)),
@@ -104,7 +107,16 @@ impl Slice {
                 true => Amounts::Narrow(updates.tally(&ranges).0.into_owned()),
                 false => Amounts::Wide(updates.totals(&ranges, &combines)),
             };
-            return Self { spans, whole, amounts, slots, combines, exported, ..Self::default() };
+            return Self {
+                spans,
+                whole,
+                amounts,
+                slots,
+                last_slot,
+                combines,
+                exported,
+                ..Self::default()
+            };
         };
         let (mut amounts, mut doubts) = (vec![0; slots.len()], vec![0; slots.len()]);
         let mut updates_in_doubt = 0;
@@ -120,7 +132,17 @@ impl Slice {
             });
         }
         let amounts = Amounts::Wide(amounts);
-        Self { spans, whole, slots, amounts, combines, doubts, updates_in_doubt, exported }
+        Self {
+            spans,
+            whole,
+            slots,
+            last_slot,
+            amounts,
+            combines,
+            doubts,
+            updates_in_doubt,
+            exported,
+        }
     }
 
     pub fn load(
@@ -157,12 +179,20 @@ impl Slice {
     }
 
     fn add<T: Copy + Into<u64>>(&self, amounts: &[T], totals: &mut Vector<u64>) {
-        let last = self.slots.iter().fold(0, |last, &slot| slot.max(last));
-        let (totals, mut first) = (totals.up_to(last), 0);
+        let (totals, mut first) = (totals.up_to(self.last_slot), 0);
         for &(count, combine) in &self.combines {
-            for (&slot, &amount) in self.slots[first..][..count].iter().zip(&amounts[first..]) {
-                let total = &mut totals[slot as usize];
-                *total = combine.apply(*total, amount.into());
+            let cells = self.slots[first..][..count].iter().zip(&amounts[first..]);
+            let add = |combine: Combine| {
+                for (&slot, &amount) in cells {
+                    let total = &mut totals[slot as usize];
+                    *total = combine.apply(*total, amount.into());
+                }
+            };
+            // Sums get a loop of their own, which does not ask how each cell combines.
+            if combine == Combine::Sum {
+                add(Combine::Sum)
+            } else {
+                add(combine)
             }
             first += count;
         }

@@ -8,9 +8,12 @@
 use std::sync::Arc;
 
 use super::slice::Slice;
-use crate::edge::tree::{Slot, SlotSet, Vector};
+use crate::edge::tree::{Cells, Slot, SlotSet, Vector};
 
 const WAITING_CELLS_MAX: usize = 1 << 17;
+
+/// After so many additions, and more than there are totals, all are taken to have changed.
+const FOLLOWED_CELLS_MAX: usize = 1 << 15;
 
 #[derive(Default)]
 pub(in crate::edge::ledger) struct Totals {
@@ -19,6 +22,8 @@ pub(in crate::edge::ledger) struct Totals {
     waiting_cells: usize,
     /// The slots that slices have been added to, if anybody follows that.
     changed: Option<SlotSet>,
+    /// How many cells of slices have been added since that was last emptied.
+    added_cells: usize,
 }
 
 impl Totals {
@@ -38,14 +43,21 @@ impl Totals {
     /// Every total, with all that has been added.
     pub fn settle(&mut self) -> &mut Vector<u64> {
         self.sums.warm(self.waiting_cells);
+        self.added_cells += self.waiting_cells;
+        let has_lost_track = self.has_lost_track();
         for slice in self.waiting.drain(..) {
             slice.add_to(&mut self.sums);
-            if let Some(changed) = &mut self.changed {
+            if let Some(changed) = self.changed.as_mut().filter(|_| !has_lost_track) {
                 changed.extend(&slice.slots);
             }
         }
         self.waiting_cells = 0;
         &mut self.sums
+    }
+
+    /// In a storm a round changes most totals, and it is cheaper to look at all than to note which.
+    fn has_lost_track(&self) -> bool {
+        self.added_cells > FOLLOWED_CELLS_MAX.max(self.sums.as_slice().len())
     }
 
     /// A copy of every total.
@@ -75,12 +87,18 @@ impl Totals {
 
     /// At least as many as [`Self::take_changed`] would give, or else at least `most`.
     pub fn changed_count(&self, most: usize) -> usize {
+        if self.has_lost_track() {
+            return most;
+        }
         self.changed.as_ref().map_or(0, |it| it.len_up_to(most)) + self.waiting_cells
     }
 
-    /// The slots that have changed since the last call.
-    pub fn take_changed(&mut self) -> Vec<Slot> {
+    /// At least the slots that have changed since the last call, of those that `cells` has.
+    pub fn take_changed(&mut self, cells: &Cells) -> Vec<Slot> {
         self.settle();
-        self.changed.as_mut().map(SlotSet::take).unwrap_or_default()
+        let noted = self.changed.as_mut().map(SlotSet::take).unwrap_or_default();
+        let slots = if self.has_lost_track() { (0..cells.len() as Slot).collect() } else { noted };
+        self.added_cells = 0;
+        slots
     }
 }

@@ -180,7 +180,7 @@ impl Book {
     fn show_with(&mut self, is_due: impl Fn(&Part) -> bool, tree: &mut Tree) {
         self.unshown = Unshown::default();
         self.withheld.show(.., is_due, |slots| self.applied_totals.note_changed(slots));
-        let slots = self.applied_totals.take_changed();
+        let slots = self.applied_totals.take_changed(&tree.cells);
         self.show(&slots, tree);
     }
 

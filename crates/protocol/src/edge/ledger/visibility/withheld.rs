@@ -16,7 +16,7 @@ use crate::{
     cell::CellList,
     edge::{
         ledger::{
-            Ledgers, Past, Slice,
+            Book, Ledgers, Past, Slice,
             book::pending_log::{key_in, parse_key},
             loss::sealing::Seal,
         },
@@ -182,18 +182,24 @@ impl Ledgers {
         slots
     }
 
-    /// The total that devices may be sent.
-    pub fn safe_total(&self, slot: Slot, tree: &Tree) -> u64 {
+    /// Gives the total that devices may be sent.
+    pub fn safe_totals(&self, tree: &Tree) -> impl Fn(Slot) -> u64 {
+        let books = Vec::from_iter(self.books.values());
+        move |slot| self.safe_total(slot, &books, tree)
+    }
+
+    #[inline]
+    fn safe_total(&self, slot: Slot, books: &[&Book], tree: &Tree) -> u64 {
         if self.former.shown_total(slot) > 0 {
             // It may be among the totals that pass for heard, or not, so it cannot be taken out of them.
             // Devices keep what they were sent before.
             return 0;
         }
-        if self.books.values().all(|book| book.withheld.shown_total(slot) == 0) {
+        if books.iter().all(|book| book.withheld.shown_total(slot) == 0) {
             return tree.total_at(slot);
         }
         let combine = tree.cells.combine(slot);
-        let own = self.books.values().map(|book| {
+        let own = books.iter().map(|book| {
             let leaf = tree.total_of(book.id.into(), slot);
             let safe = book.safe_at_least(slot);
             let withheld = book.withheld.shown_total(slot);
