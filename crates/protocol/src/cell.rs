@@ -67,8 +67,6 @@ impl CellList {
     /// Reads a list from the front of `bytes`, as postcard would. Nearly all of a batch's gaps are one
     /// byte each, and this takes those several times as fast.
     pub fn take_from(bytes: &mut &[u8]) -> Option<Self> {
-        /// In each of eight bytes, the bit which says that its number goes on.
-        const LONG_GAPS: u64 = u64::from_le_bytes([0x80; 8]);
         fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
             let value;
             (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
@@ -82,19 +80,16 @@ impl CellList {
                 groups.push(take(bytes)?);
                 continue;
             };
-            let (mut keys, mut key) = (Vec::with_capacity(len.min(rest.len())), 0_i64);
-            while keys.len() < len {
-                let mut next = |gap: u64| {
-                    key = key.wrapping_add(gap.cast_signed());
-                    key
+            // Each gap takes a byte at least, so a false length allocates nothing.
+            let (mut keys, mut key) = (vec![0; (len <= rest.len()).then_some(len)?], 0_i64);
+            for place in &mut keys {
+                let gap;
+                (gap, rest) = match rest {
+                    [short @ 0..0x80, after @ ..] => (u64::from(*short), after),
+                    _ => postcard::take_from_bytes(rest).ok()?,
                 };
-                match rest.split_first_chunk::<8>().filter(|_| keys.len() + 8 <= len) {
-                    Some((&gaps, after)) if u64::from_le_bytes(gaps) & LONG_GAPS == 0 => {
-                        keys.extend_from_slice(&gaps.map(|gap| next(gap.into())));
-                        rest = after;
-                    }
-                    _ => keys.push(next(take(&mut rest)?)),
-                }
+                key = key.wrapping_add(gap.cast_signed());
+                *place = key;
             }
             groups.push(Group { tally, lane, keys: Keys::Ints(keys) });
             *bytes = rest;

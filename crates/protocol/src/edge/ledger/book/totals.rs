@@ -24,6 +24,8 @@ pub(in crate::edge::ledger) struct Totals {
     changed: Option<SlotSet>,
     /// How many cells of slices have been added since that was last emptied.
     added_cells: usize,
+    /// In a storm a round changes most totals, and it is cheaper to look at all than to note which.
+    has_lost_track: bool,
 }
 
 impl Totals {
@@ -44,20 +46,16 @@ impl Totals {
     pub fn settle(&mut self) -> &mut Vector<u64> {
         self.sums.warm(self.waiting_cells);
         self.added_cells += self.waiting_cells;
-        let has_lost_track = self.has_lost_track();
+        self.has_lost_track |=
+            self.added_cells > FOLLOWED_CELLS_MAX.max(self.sums.as_slice().len());
         for slice in self.waiting.drain(..) {
             slice.add_to(&mut self.sums);
-            if let Some(changed) = self.changed.as_mut().filter(|_| !has_lost_track) {
+            if let Some(changed) = self.changed.as_mut().filter(|_| !self.has_lost_track) {
                 changed.extend(&slice.slots);
             }
         }
         self.waiting_cells = 0;
         &mut self.sums
-    }
-
-    /// In a storm a round changes most totals, and it is cheaper to look at all than to note which.
-    fn has_lost_track(&self) -> bool {
-        self.added_cells > FOLLOWED_CELLS_MAX.max(self.sums.as_slice().len())
     }
 
     /// A copy of every total.
@@ -87,7 +85,7 @@ impl Totals {
 
     /// At least as many as [`Self::take_changed`] would give, or else at least `most`.
     pub fn changed_count(&self, most: usize) -> usize {
-        if self.has_lost_track() {
+        if self.has_lost_track {
             return most;
         }
         self.changed.as_ref().map_or(0, |it| it.len_up_to(most)) + self.waiting_cells
@@ -97,8 +95,8 @@ impl Totals {
     pub fn take_changed(&mut self, cells: &Cells) -> Vec<Slot> {
         self.settle();
         let noted = self.changed.as_mut().map(SlotSet::take).unwrap_or_default();
-        let slots = if self.has_lost_track() { (0..cells.len() as Slot).collect() } else { noted };
-        self.added_cells = 0;
+        let slots = if self.has_lost_track { (0..cells.len() as Slot).collect() } else { noted };
+        (self.added_cells, self.has_lost_track) = (0, false);
         slots
     }
 }
