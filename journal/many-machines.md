@@ -67,3 +67,10 @@ no retry at all. That does not prove the cure: those were offered about 270 sync
 
 The same run showed a false finding. The last check read an edge's tables and then its list while counts were still arriving, and called the
 difference wrong. It now reads until the digests are the same before and after.
+
+## Questions for the runs at the full rate
+
+One machine can offer 300 edges a fiftieth of the target, so these were written down before any machine was rented.
+
+1. Do 300 edges keep exact counts, heal themselves, and hold their cost and their waits at 67,000 returns a second, with real disks and links? Where does the time go there?
+2. Do 1,000 edges at 6,700 a second get through splits and power cuts, and agree within 60 s? Is cap lag still 32 s?

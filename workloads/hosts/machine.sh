@@ -68,8 +68,10 @@ inject() {
 }
 
 play() {
-    local line faults=() fault
+    local line faults=() fault sampler
     mkdir -p results
+    ./sample.py >>results/times &
+    sampler=$!
     while read -ra line; do
         inject "${line[@]}" &
         faults+=($!)
@@ -77,6 +79,7 @@ play() {
     start_tool
     for fault in "${faults[@]}"; do wait "$fault"; done
     await_exit tool
+    kill "$sampler"
     cp tool/history results/
     [ -e destroyed ] || cp tool/tables results/
 }

@@ -78,7 +78,7 @@ def make_folder(args: argparse.Namespace, seat: int, edges: list[dict[str, str]]
     folder, cluster = args.run / f"machine-{seat}", args.run / "cluster"
     copy_from(cluster, ["cluster.toml", "ca.pem", f"edges/{seat}"], folder / "edge")
     copy_from(cluster, ["cluster.toml", "ca.pem", "authority/token.key"], folder / "keys")
-    copy_from(HERE, ["machine.sh"], folder)
+    copy_from(HERE, ["machine.sh", "sample.py"], folder)
     copy_from(ROOT / "examples/pinecrest", ["app.sql"], folder)
     shutil.copy(args.workload, folder / "workload.toml")
     shutil.copytree(args.run / "bin", folder / "bin", copy_function=os.link)

@@ -20,7 +20,7 @@ const FILES_PER_EDGE: usize = 6;
 /// For real phones' folders, and the tool's own few.
 const FILES_RESERVED: usize = 1024;
 const CONNECTIONS_MIN: usize = 64;
-const NARROW_PER_CORE: usize = 16;
+const NARROW_PER_CORE: usize = 64;
 
 /// Turns are handed out so many at a time, for each of the tool's cores.
 const TURNS_PER_CORE: usize = 8;
@@ -47,7 +47,7 @@ impl Gate {
     /// A gate for a tool that shares its machine with edges, and so has little memory to spare.
     pub fn narrow() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self::of_width(CONNECTIONS_MIN.max(NARROW_PER_CORE * cores))
+        Self::of_width(NARROW_PER_CORE * cores)
     }
 
     fn of_width(width: usize) -> Self {

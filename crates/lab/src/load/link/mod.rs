@@ -5,11 +5,11 @@
 //! a round trip's bytes plus 64 KB on the phone's side, so the sender feels the rest.
 //! Cost: a slow connection wakes its reader once for each 30 KB or more.
 
+mod address;
 mod paced;
 
 use std::{
     io,
-    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -138,7 +138,7 @@ impl Link {
     /// Opens a TCP connection. It fails at once while the link is down, as on a phone with no signal.
     pub async fn open(self: &Arc<Self>, address: &str) -> io::Result<impl Stream + use<>> {
         let Some(slow) = &self.slow else {
-            let socket = TcpStream::connect(address).await?;
+            let socket = TcpStream::connect(address::resolve(address).await?).await?;
             socket.set_nodelay(true)?;
             let (down, up) = (self.clone(), self.clone());
             let socket = InspectWriter::new(socket, move |sent: &[u8]| {
@@ -217,12 +217,7 @@ impl Slow {
         if cut_at <= shaken_at {
             return Err(io::ErrorKind::ConnectionReset.into());
         }
-        let address = match address.parse::<SocketAddr>() {
-            Ok(address) => address,
-            Err(_) => {
-                tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?
-            }
-        };
+        let address = address::resolve(address).await?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         if self.down.bytes_per_s.is_finite() {
             // Before connecting, since the handshake already announces a window. Linux doubles it.

@@ -187,13 +187,14 @@ impl EditLog {
 
     /// The edits at these edges that were not yet due elsewhere by `horizon` may be gone.
     pub fn lose_disks(&mut self, edges: &[usize], horizon: Instant) {
-        self.sure_rows.fill(None);
-        self.sure_active.fill(None);
+        let mut in_doubt = Vec::new();
         for edit in self.all_mut().filter(|edit| edges.contains(&edit.edge)) {
             if edit.counts_from.is_none_or(|at| at > horizon) {
                 (edit.counts_from, edit.may_be_lost) = (None, true);
+                in_doubt.push(edit.change);
             }
         }
+        in_doubt.into_iter().for_each(|change| _ = self.log_mut(change));
     }
 
     /// No edit is held up any longer.

@@ -1,5 +1,7 @@
 //! A campaign list, and a batch of impressions, in the forms that are quick to check.
 
+use rayon::prelude::*;
+
 use super::Wrong;
 use crate::workload::{CampaignId, PayloadId, Plan};
 
@@ -128,6 +130,18 @@ impl Impressions {
         let mut sums = Vec::from_iter(distinct.campaigns.iter().map(|&id| (id, 0)));
         batch.iter().for_each(|&id| sums[distinct.place(id)].1 += 1);
         Self(sums)
+    }
+
+    /// Many batches as one, summed on all cores. No campaign may reach 2^32.
+    pub fn sum(plan: &Plan, batches: &[Self]) -> Self {
+        let add = |some: &[Self]| {
+            let mut sums = vec![0; plan.campaign_count()];
+            some.iter().flat_map(|it| &it.0).for_each(|&(id, count)| sums[id as usize] += count);
+            sums
+        };
+        let join = |a: Vec<u32>, b: Vec<u32>| a.iter().zip(b).map(|(a, b)| a + b).collect();
+        let sums = batches.par_chunks(64).map(add).reduce_with(join).unwrap_or_default();
+        Self((0..).zip(sums).filter(|&(_, count)| count > 0).collect())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (CampaignId, u64)> {

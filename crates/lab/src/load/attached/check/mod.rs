@@ -8,6 +8,7 @@ mod costs;
 mod counts;
 mod faults;
 mod moments;
+mod phases;
 mod replay;
 mod report;
 mod sums;
@@ -15,6 +16,7 @@ mod sums;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use rayon::prelude::*;
 
 use self::{faults::Fault, report::Report};
 use super::{
@@ -86,7 +88,7 @@ pub fn check(options: &Options) -> anyhow::Result<()> {
 
 impl RunRecord {
     fn read(options: &Options) -> anyhow::Result<Self> {
-        let histories = options.histories.iter().map(|path| History::load(path));
+        let histories = options.histories.par_iter().map(|path| History::load(path));
         let histories = histories.collect::<anyhow::Result<Vec<_>>>()?;
         let (terms, start_ms) = (histories[0].header.terms.clone(), histories[0].start_ms);
         let faults = options.faults.as_deref().map(|path| faults::read(path, start_ms, &terms));

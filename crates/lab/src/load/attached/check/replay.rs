@@ -1,6 +1,9 @@
 //! Every recorded answer, checked by the model as if one tool had played the whole run.
 //!
-//! Cost: one thread, and what `load` spends on checking a sync. Batches are drawn on all cores.
+//! Time goes in slices. All that was sent or asked in one counts from its start, and all answers
+//! from its end, so the machines' answers can be checked side by side.
+//!
+//! Cost: what `load` spends on drawing and checking a sync, on all cores.
 
 use std::{
     collections::BTreeMap,
@@ -8,10 +11,11 @@ use std::{
 };
 
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::{
-    Event, RunRecord,
+    Event, Part, RunRecord,
     counts::Counted,
     moments::{Moment, Step, moments},
 };
@@ -30,8 +34,7 @@ use crate::{
 
 /// The time between the model's snapshots.
 const TICK_MS: i64 = 100;
-/// Batches are drawn on all cores, for so many moments at a time.
-const MOMENTS_AT_ONCE: usize = 20_000;
+const SLICE_MS: i64 = 10;
 /// Longer than any machine waits for the start.
 const LEAD: Duration = Duration::from_secs(24 * 3600);
 
@@ -46,9 +49,7 @@ struct Replay<'a> {
     model: Model,
     start: Instant,
     now: Instant,
-    machines: Vec<Memory>,
-    /// Each edge's list, according to its change stream.
-    streams: Vec<List>,
+    machines: Vec<Mutex<Memory>>,
 }
 
 /// What is remembered of one machine.
@@ -64,6 +65,10 @@ struct Memory {
     /// By the event that answers.
     floors: HashMap<u32, Floor>,
     highest_counts: BTreeMap<(usize, CampaignId), u64>,
+    /// Each of its edges' lists, according to the change stream.
+    streams: BTreeMap<usize, List>,
+    /// The batches that became safe in this slice, and that no fault holds up.
+    safe: Vec<Impressions>,
 }
 
 struct OpenSync {
@@ -85,27 +90,22 @@ struct LastList {
 
 /// Adds whatever is wrong to the record's score.
 pub fn check(record: &RunRecord, counted: &Counted) -> Lags {
-    let (moments, plan) = (moments(record, counted), &record.plan);
-    let mut ticked_ms = moments.first().map_or(0, |first| first.at_ms) - TICK_MS;
+    let mut moments = moments(record, counted);
+    let slice_ms = |moment: &Moment| moment.at_ms.div_euclid(SLICE_MS) * SLICE_MS;
+    let mut ticked_ms = moments.first().map_or(0, slice_ms) - TICK_MS;
     let mut replay = Replay::new(record, ticked_ms);
-    for some in moments.chunks(MOMENTS_AT_ONCE) {
-        let draw = |moment: &Moment| match moment.step {
-            Step::Send(sync) => {
-                let sync = &record.machines[moment.machine].share.syncs[sync as usize];
-                Impressions::of(&plan.batch(sync))
-            }
-            _ => Impressions::default(),
-        };
-        for (moment, own) in some.iter().zip(some.par_iter().map(draw).collect::<Vec<_>>()) {
-            // Nothing changes before the start.
-            while ticked_ms.max(-TICK_MS) + TICK_MS < moment.at_ms {
-                ticked_ms = ticked_ms.max(-TICK_MS) + TICK_MS;
-                replay.set_time(ticked_ms);
-                replay.model.tick();
-            }
-            replay.set_time(moment.at_ms);
-            replay.take(moment, own);
+    for slice in moments.chunk_by_mut(|a, b| slice_ms(a) == slice_ms(b)) {
+        let from_ms = slice_ms(&slice[0]);
+        // Nothing changes before the start.
+        while ticked_ms.max(-TICK_MS) + TICK_MS <= from_ms {
+            ticked_ms = ticked_ms.max(-TICK_MS) + TICK_MS;
+            replay.set_time(ticked_ms);
+            replay.model.tick();
         }
+        replay.set_time(from_ms);
+        replay.take_requests(slice);
+        replay.set_time(from_ms + SLICE_MS - 1);
+        replay.take_answers(slice);
     }
     replay.end()
 }
@@ -116,11 +116,12 @@ impl<'a> Replay<'a> {
         let (plan, now) = (&record.plan, Instant::now());
         replay_at(now);
         let (model, list) = (Model::new(plan.clone()), first_list(plan));
-        let memory = |_| Memory { list: list.clone(), ..Memory::default() };
-        let (machines, streams) =
-            (record.machines.iter().map(memory).collect(), record.terms.edges);
-        let streams = vec![list; streams];
-        let mut replay = Self { record, model, start: now + LEAD, now, machines, streams };
+        let memory = |part: &Part| {
+            let streams = part.share.edges.iter().map(|&edge| (edge, list.clone())).collect();
+            Mutex::new(Memory { list: list.clone(), streams, ..Memory::default() })
+        };
+        let machines = record.machines.iter().map(memory).collect();
+        let mut replay = Self { record, model, start: now + LEAD, now, machines };
 
         let contracts = (0..).zip(plan.contracts()).map(|(id, &on)| Change::SetActive(id, on));
         let campaigns = (0..).zip(plan.campaigns()).map(|(id, &row)| Change::Insert(id, row));
@@ -152,48 +153,76 @@ impl<'a> Replay<'a> {
         replay_at(self.now);
     }
 
-    fn take(&mut self, &Moment { machine, step, .. }: &Moment, own: Impressions) {
-        let (part, memory) = (&self.record.machines[machine], &mut self.machines[machine]);
-        match step {
-            Step::Send(sync) => {
-                self.model.send_impressions(&own);
-                let floor = self.model.floor();
-                let open = OpenSync { own, floor, was_interrupted: false, stale_lists: Vec::new() };
-                memory.open.insert(sync, open);
-            }
-            Step::Write(write) => {
-                let edits = &part.share.writes[write as usize];
-                let changes = Vec::from_iter(edits.iter().map(|edit| edit.change));
-                let floor = self.model.floor_at(edits[0].edge);
-                memory
-                    .writes
-                    .insert(write, (self.model.send_edits(edits[0].edge, &changes), floor));
-            }
-            Step::Ask { event, edge } => {
-                let earlier = memory.floors.remove(&event);
-                let floor = self.model.floor_at(edge as usize);
-                memory.floors.insert(event, earlier.into_iter().fold(floor, Floor::or_older));
-            }
-            Step::Answer(event) => self.answer(machine, event),
-            Step::LoseDisks => {
-                self.model.lose_disks(&part.share.edges);
-                memory.highest_counts.clear();
+    fn take_requests(&mut self, slice: &[Moment]) {
+        let (record, model) = (self.record, &self.model);
+        let draw = |moment: &Moment| {
+            let Step::Send(sync) = moment.step else { return None };
+            let sync = &record.machines[moment.machine].share.syncs[sync as usize];
+            Some(Impressions::of(&record.plan.batch(sync)))
+        };
+        let batches: Vec<_> = slice.par_iter().filter_map(draw).collect();
+        model.send_impressions(&Impressions::sum(&record.plan, &batches));
+        let (mut batches, any_floor) = (batches.into_iter(), model.floor());
+        for &Moment { machine, step, .. } in slice {
+            let memory = self.machines[machine].get_mut();
+            match step {
+                Step::Send(sync) => {
+                    let (own, floor) = (batches.next().expect("it was drawn"), any_floor.clone());
+                    let open = OpenSync { own, floor, was_interrupted: false, stale_lists: vec![] };
+                    memory.open.insert(sync, open);
+                }
+                Step::Write(write) => {
+                    let edits = &record.machines[machine].share.writes[write as usize];
+                    let changes = Vec::from_iter(edits.iter().map(|edit| edit.change));
+                    let floor = model.floor_at(edits[0].edge);
+                    memory.writes.insert(write, (model.send_edits(edits[0].edge, &changes), floor));
+                }
+                Step::Ask { event, edge } => {
+                    let earlier = memory.floors.remove(&event);
+                    let floor = model.floor_at(edge as usize);
+                    memory.floors.insert(event, earlier.into_iter().fold(floor, Floor::or_older));
+                }
+                Step::Answer(_) | Step::LoseDisks => {}
             }
         }
     }
 
-    fn answer(&mut self, machine: usize, place: u32) {
-        let (part, memory) = (&self.record.machines[machine], &mut self.machines[machine]);
+    fn take_answers(&self, slice: &mut [Moment]) {
+        let take = |moments: &[Moment]| {
+            replay_at(self.now);
+            let machine = moments[0].machine;
+            let memory = &mut *self.machines[machine].lock();
+            for moment in moments {
+                match moment.step {
+                    Step::Answer(event) => self.answer(machine, memory, event),
+                    Step::LoseDisks => {
+                        self.model.lose_disks(&self.record.machines[machine].share.edges);
+                        memory.highest_counts.clear();
+                    }
+                    Step::Send(_) | Step::Write(_) | Step::Ask { .. } => {}
+                }
+            }
+            std::mem::take(&mut memory.safe)
+        };
+        slice.sort_by_key(|moment| moment.machine);
+        let by_machine = slice.par_chunk_by(|a, b| a.machine == b.machine);
+        let safe: Vec<_> = by_machine.flat_map_iter(take).collect();
+        self.model
+            .confirm_impressions(&Impressions::sum(&self.record.plan, &safe), Via::Edges(&[]));
+    }
+
+    fn answer(&self, machine: usize, memory: &mut Memory, place: u32) {
+        let part = &self.record.machines[machine];
         let ((at_ms, event), score) = (&part.events()[place as usize], &self.record.score);
         let floor = memory.floors.remove(&place);
         let operator = |edge| format!("the operator, at edge {edge}, at {} s", at_ms / 1000);
         event.list().into_iter().for_each(|changes| memory.show(changes));
         match (event, floor) {
             (Event::Finished { sync, tries, .. }, Some(floor)) => {
-                self.finish(machine, *sync, tries, floor);
+                self.finish(machine, memory, *sync, tries, floor);
             }
             (&Event::NotCurrent { sync, edge, is_safe, .. }, _) => {
-                self.check_stale_list(machine, sync, edge, is_safe);
+                self.check_stale_list(machine, memory, sync, edge, is_safe);
             }
             (&Event::Counted { edge, campaign, count, .. }, Some(floor)) => {
                 let before = memory.highest_counts.entry((edge, campaign)).or_default();
@@ -221,7 +250,7 @@ impl<'a> Replay<'a> {
                 }
             }
             (&Event::Streamed { edge, .. }, _) => {
-                let (old, new) = (&mut self.streams[edge], &memory.list);
+                let (old, new) = (memory.streams.get_mut(&edge).expect("its own"), &memory.list);
                 for id in Vec::from_iter(old.differences(new)) {
                     old.set(id, new.get(id));
                     if new.get(id).is_none() {
@@ -241,8 +270,15 @@ impl<'a> Replay<'a> {
     }
 
     /// Checks the list that the machine has just recorded, as `load` does at the end of a sync.
-    fn finish(&mut self, machine: usize, index: u32, tries: &[Try], mut floor: Floor) {
-        let (part, memory) = (&self.record.machines[machine], &mut self.machines[machine]);
+    fn finish(
+        &self,
+        machine: usize,
+        memory: &mut Memory,
+        index: u32,
+        tries: &[Try],
+        mut floor: Floor,
+    ) {
+        let part = &self.record.machines[machine];
         let (sync, model) = (&part.share.syncs[index as usize], &self.model);
         let header = &part.history.as_ref().expect("it has an event").header;
         let OpenSync { own, floor: first_floor, was_interrupted, stale_lists } =
@@ -265,7 +301,8 @@ impl<'a> Replay<'a> {
             let (phone, edge, number) = (sync.phone, edges[tries.len() - 1], sync.number);
             format!("{kind} phone {phone}, at edge {edge}, sync {number}, at {at_s:.1?}")
         };
-        let must_show = if model.is_held_up(via) { &Impressions::default() } else { &own };
+        let is_held_up = model.is_held_up(via);
+        let must_show = if is_held_up { &Impressions::default() } else { &own };
         if let Err(wrong) = model.check_list(&memory.list, &floor, must_show) {
             self.record.score.wrong(reader(), wrong);
         } else if let Err(wrong) = memory.check_forward(model, last.iter().chain(&stale_lists)) {
@@ -273,12 +310,19 @@ impl<'a> Replay<'a> {
         }
         let (place, at, settled_at) = (memory.replaced.len(), self.now, floor.settled_at());
         memory.last_lists.insert(sync.phone, LastList { place, at, settled_at });
-        model.confirm_impressions(&own, via);
+        if is_held_up { model.confirm_impressions(&own, via) } else { memory.safe.push(own) }
     }
 
     /// The same for a list that was not called current, which may be as old as at any edge.
-    fn check_stale_list(&mut self, machine: usize, index: u32, edge: usize, is_safe: bool) {
-        let (memory, model) = (&mut self.machines[machine], &self.model);
+    fn check_stale_list(
+        &self,
+        machine: usize,
+        memory: &mut Memory,
+        index: u32,
+        edge: usize,
+        is_safe: bool,
+    ) {
+        let model = &self.model;
         let sync = &self.record.machines[machine].share.syncs[index as usize];
         let (open, nothing) = (&memory.open[&index], Impressions::default());
         let (at, settled_at) = (self.now, open.floor.settled_at());

@@ -8,6 +8,7 @@ use super::{
     RunRecord,
     costs::Costs,
     counts::{Counted, Fate},
+    phases::Phases,
     replay::Lags,
     sums::Sums,
 };
@@ -70,6 +71,7 @@ pub struct Report {
     cohorts: BTreeMap<String, CohortReport>,
     #[serde(flatten)]
     costs: Costs,
+    phases: Phases,
     findings: Vec<String>,
 }
 
@@ -131,6 +133,7 @@ impl Report {
             edits_unanswered: sent - accepted - refused,
             cohorts: cohorts.map(|((name, _), score)| (name, CohortReport::new(score))).collect(),
             costs: Costs::of(record),
+            phases: Phases::of(record),
             findings: totals.findings.clone(),
             timing: TimingReport::new(&timings, syncs_due),
             retries: by_kind(&sums.retries),
@@ -148,7 +151,9 @@ impl fmt::Display for Report {
              {phones} phones ({real_phones} real)\n"
         )?;
         CohortReport::tables(f, &self.cohorts, &self.timing)?;
-        for (name, figures) in self.costs.lines().into_iter().chain(self.lines()) {
+        for (name, figures) in
+            self.costs.lines().into_iter().chain(self.phases.lines()).chain(self.lines())
+        {
             writeln!(f, "{name:<20}{figures}")?;
         }
         self.findings.iter().try_for_each(|finding| writeln!(f, "\n{finding}"))?;
