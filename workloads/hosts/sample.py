@@ -2,7 +2,7 @@
 """Says where a machine's time goes: prints a line of JSON every ten seconds, until it is ended.
 
 Run it in a machine's folder. For each kind of thread of the edge and of the tool, a line has the milliseconds in its
-own code, in the kernel, waiting for a core, and waiting for the disk. The last is sampled, and the rest is the kernel's count.
+own code, in the kernel, waiting for a core, and waiting for the disk. The last is sampled.
 """
 
 import json

@@ -22,7 +22,8 @@ const UNWATCHED_MAX_MS: i64 = 5000;
 
 /// What the counters show.
 pub struct Counted {
-    pub miscount: Miscount,
+    /// `None` if the counters were read while phones still synced.
+    pub miscount: Option<Miscount>,
     /// The impressions of the syncs that finished.
     pub confirmed: u64,
     /// What became of each batch in doubt, by machine and sync.
@@ -44,10 +45,14 @@ pub enum Fate {
 
 pub fn check(record: &RunRecord) -> Counted {
     let (mut finished, mut names, mut pieces) = (Vec::new(), Vec::new(), Vec::new());
+    let is_at_rest = record.machines.par_iter().all(|it| !it.survived() || has_finished(it));
     for (machine, part) in record.machines.iter().enumerate() {
         for (index, sync, is_finished) in begun(part) {
             if is_finished {
                 finished.push(sync);
+                continue;
+            }
+            if !is_at_rest {
                 continue;
             }
             // A batch that takes several uploads may be cut between them.
@@ -67,6 +72,7 @@ pub fn check(record: &RunRecord) -> Counted {
         unknown += piece.iter().filter(|_| fate == Fate::Unknown).map(|it| it.1).sum::<u64>();
     }
     let (confirmed, unwatched_ms) = (confirmed.iter().sum::<i64>(), judge_absent(record, &fates));
+    let miscount = is_at_rest.then_some(miscount);
     Counted { miscount, confirmed: confirmed as u64, fates, unknown, unwatched_ms }
 }
 
@@ -87,6 +93,10 @@ fn judge_absent(record: &RunRecord, fates: &BTreeMap<(usize, u32), Fate>) -> Opt
         record.score.wrong(format_args!("machine {machine}"), what);
     }
     Some(longest_ms)
+}
+
+fn has_finished(part: &Part) -> bool {
+    begun(part).filter(|&(.., is_finished)| is_finished).count() == part.share.syncs.len()
 }
 
 /// The syncs that may have left their phones, and whether each is known to have finished.

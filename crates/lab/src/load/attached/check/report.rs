@@ -45,8 +45,8 @@ pub struct Report {
     wrong_answers: u64,
     backward_reads: u64,
     impressions: u64,
-    lost: u64,
-    doubled: u64,
+    lost: Option<u64>,
+    doubled: Option<u64>,
     /// Batches that no history shows to be safe: counted, not counted, and either.
     batches_in_doubt: [usize; 3],
     /// The impressions of the last kind. An error could hide only among these.
@@ -99,7 +99,7 @@ impl Report {
         let spans = record.faults.iter().map(|fault| after(fault.from_ms)..after(fault.over_ms));
         Self {
             passed: totals.wrong_answers + totals.backward_reads == 0
-                && counted.miscount == Default::default()
+                && counted.miscount == Some(Default::default())
                 && syncs_finished == syncs_due,
             seed: plan.seed(),
             edges: plan.edges(),
@@ -113,8 +113,8 @@ impl Report {
             wrong_answers: totals.wrong_answers,
             backward_reads: totals.backward_reads,
             impressions: counted.confirmed,
-            lost: counted.miscount.lost,
-            doubled: counted.miscount.doubled,
+            lost: counted.miscount.map(|it| it.lost),
+            doubled: counted.miscount.map(|it| it.doubled),
             batches_in_doubt: [Fate::Counted, Fate::Absent, Fate::Unknown].map(with_fate),
             impressions_in_doubt: counted.unknown,
             uncounted_unwatched_s: counted.unwatched_ms.map(|ms| ms as f64 / 1e3),
@@ -167,7 +167,8 @@ impl fmt::Display for Report {
 
 impl Report {
     fn lines(&self) -> [(&'static str, String); 10] {
-        let Self { caps_reached, wrong_answers, backward_reads, lost, doubled, .. } = self;
+        let Self { caps_reached, wrong_answers, backward_reads, .. } = self;
+        let [lost, doubled] = [self.lost, self.doubled].map(|it| shown(it.map(|it| it as f64), 0));
         let Self { edits_accepted: ok, edits_refused, edits_unanswered, impressions, .. } = self;
         let lags = [self.cap_lag_p50_ms, self.cap_lag_p99_ms, self.cap_lag_calm_p99_ms];
         let [p50, p99, calm] = lags.map(|lag_ms| shown(lag_ms, 0));
