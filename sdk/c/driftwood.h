@@ -270,6 +270,22 @@ enum DriftwoodResult driftwood_rows(const struct DriftwoodDevice *device,
                                     const struct DriftwoodQuery *query,
                                     struct DriftwoodRows *rows);
 
+// Answers one `SELECT` from what the device holds. `$1` stands for the first of `parameters`.
+enum DriftwoodResult driftwood_query(const struct DriftwoodDevice *device,
+                                     const char *sql,
+                                     const struct DriftwoodValue *parameters,
+                                     size_t count,
+                                     struct DriftwoodRows *rows);
+
+// A threshold read: the answer to a query once it has rows, or with none after the timeout. It fails
+// unless such a query then has rows for good.
+enum DriftwoodResult driftwood_wait_for(const struct DriftwoodDevice *device,
+                                        const char *sql,
+                                        const struct DriftwoodValue *parameters,
+                                        size_t count,
+                                        uint32_t timeout_ms,
+                                        struct DriftwoodRows *rows);
+
 // How many rows `name` has.
 enum DriftwoodResult driftwood_count(const struct DriftwoodDevice *device,
                                      const char *name,

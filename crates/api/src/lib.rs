@@ -36,8 +36,8 @@ pub use explain::{Graph, GraphNode, Reason, Trail, Why, WhyRequest};
 pub use export::{ExportBacklog, ExportSource};
 pub use profile::Profile;
 pub use read::{
-    Change, Condition, Digest, Digests, Page, ReadRequest, ReadScope, ReadTokenReply,
-    ReadTokenRequest, ThresholdRequest, split_event_id,
+    Change, Condition, Digest, Digests, Page, QueryReply, QueryRequest, ReadRequest, ReadScope,
+    ReadTokenReply, ReadTokenRequest, ThresholdRequest, split_event_id,
 };
 pub use schema::{ColumnSchema, MergeRule, RelationKind, RelationSchema, Schema, Whoami};
 pub use sealing::{Doubts, KeyInDoubt, SealRequest, WriterInDoubt};

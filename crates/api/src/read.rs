@@ -56,16 +56,59 @@ pub struct Page {
     pub misses_edges: bool,
 }
 
+/// One `SELECT`, over what the caller may read.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct QueryRequest {
+    /// The query, in which `$1` stands for the first parameter, and so on.
+    pub sql: String,
+    /// Each is null, a boolean, a number or a string. A string becomes the date, time, exact number or UUID that it meets.
+    #[serde(default)]
+    #[schema(value_type = Vec<Value>)]
+    pub parameters: JsonKey,
+    /// A read token. The edge answers only once it holds all that the token stands for.
+    pub token: Option<String>,
+    /// Answer even while catching up, when the rows may be older than some shown before.
+    #[serde(default)]
+    pub stale: bool,
+    /// For the role `operator`: answer as for a token with these claims, whose subject is `sub`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub claims: Option<JsonRow>,
+}
+
+/// The whole answer to a query.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct QueryReply {
+    /// The names of the columns, in order.
+    pub columns: Vec<String>,
+    /// The rows, in order.
+    #[schema(value_type = Vec<Object>)]
+    pub rows: Vec<JsonRow>,
+    /// A read token: a read that brings it, at any edge, shows nothing older than this.
+    pub token: String,
+    /// Whether the edge was catching up.
+    pub stale: bool,
+    /// As in a page.
+    pub current: bool,
+    /// As in a page.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub misses_edges: bool,
+}
+
 /// Waits until a key meets a condition that, once true, stays true. The answer is a page with
 /// that key's row.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ThresholdRequest {
-    /// The variable's name.
+    /// The tally's or view's name.
     pub variable: String,
     /// The key.
     #[schema(value_type = Vec<Value>)]
     pub key: JsonKey,
+    /// The column that `at_least` or `at_most` tests: the last unless set.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub column: Option<String>,
     /// The condition.
     pub until: Condition,
     /// How long to wait: 5,000 unless set.
@@ -77,11 +120,11 @@ pub struct ThresholdRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
-    /// A grow-only counter, or a maximum, is at least this.
+    /// A grow-only counter, a maximum, or a sum or count of what only grows, is at least this.
     AtLeast(i64),
     /// A minimum is at most this.
     AtMost(i64),
-    /// A grow-only set has the key, or its flag is raised.
+    /// A grow-only set has the key, or its flag is raised, or a view has a row that cannot leave it.
     Present,
 }
 

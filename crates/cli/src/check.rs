@@ -193,7 +193,13 @@ pub fn receipt(app: &App, view: RelationId) -> String {
 }
 
 fn received(app: &App, view: RelationId) -> Vec<String> {
-    let joins = if app.unmatched(view).is_empty() { "" } else { ", or any join with one" };
+    let joins = match &app[view].definition {
+        _ if app.unmatched(view).is_empty() => "",
+        Definition::View(plan) if plan.has_top_or_left_join() => {
+            ", any LIMIT, or any test for a match"
+        }
+        _ => ", or any join with one",
+    };
     let describe = |content| match content {
         Content::Rows(columns) => {
             format!("rows of ({}), before any fold or test of a tally{joins}", columns.join(", "))
@@ -206,6 +212,7 @@ fn received(app: &App, view: RelationId) -> Vec<String> {
             format!("{} for those rows: rounded down, but exact at the limit", app[tally].name)
         }
         Content::ExactLevels(tally) => format!("{} for those rows, exactly", app[tally].name),
+        Content::Leaders(tally, which) => format!("of {}, only {which}, exactly", app[tally].name),
         Content::WholeTally(tally) => format!("all of {}, exactly", app[tally].name),
         Content::FilteredTally(tally, condition) => {
             format!("{} where {condition}, exactly", app[tally].name)

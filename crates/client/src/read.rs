@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use crate::{
     Client, Error,
     api::{
-        Condition, ErrorCode, JsonKey, JsonRow, Page, ReadRequest, ThresholdRequest, Why,
-        WhyRequest,
+        Condition, ErrorCode, JsonKey, JsonRow, Page, QueryReply, QueryRequest, ReadRequest,
+        ThresholdRequest, Why, WhyRequest,
     },
     endpoint::SILENCE_MAX,
 };
@@ -22,14 +22,30 @@ impl Client {
             let token = client.tokens.for_read(&client.endpoint)?;
             let page: Page =
                 client.endpoint.post("/v1/read", &ReadRequest { token, ..request.clone() })?;
-            if client.insists_on_current && !page.current {
-                let message = "this edge may lack recent writes; try again, or at another".into();
-                return Err(Error::Refused { code: ErrorCode::CatchingUp, message });
-            }
-            Ok(page)
+            client.check_current(page.current).map(|()| page)
         })?;
         self.tokens.replace(&self.endpoint, page.token.clone());
         Ok(page)
+    }
+
+    /// The answer to one `SELECT`. It is as recent as a [read](Self::read).
+    pub fn query(&mut self, request: &QueryRequest) -> Result<QueryReply, Error> {
+        let reply = self.retrying(|client| {
+            let token = client.tokens.for_read(&client.endpoint)?;
+            let reply: QueryReply =
+                client.endpoint.post("/v1/query", &QueryRequest { token, ..request.clone() })?;
+            client.check_current(reply.current).map(|()| reply)
+        })?;
+        self.tokens.replace(&self.endpoint, reply.token.clone());
+        Ok(reply)
+    }
+
+    fn check_current(&self, is_current: bool) -> Result<(), Error> {
+        if self.insists_on_current && !is_current {
+            let message = "this edge may lack recent writes; try again, or at another".into();
+            return Err(Error::Refused { code: ErrorCode::CatchingUp, message });
+        }
+        Ok(())
     }
 
     /// That page and all that follow, each read when it is asked for. They are not one snapshot:
@@ -74,9 +90,21 @@ impl Client {
         until: Condition,
         timeout: Duration,
     ) -> Result<Option<Page>, Error> {
+        self.wait_until_in(None, variable, key, until, timeout)
+    }
+
+    /// The same, but the condition may be on another `column` of a view than its last.
+    pub fn wait_until_in(
+        &mut self,
+        column: Option<String>,
+        variable: &str,
+        key: JsonKey,
+        until: Condition,
+        timeout: Duration,
+    ) -> Result<Option<Page>, Error> {
         let started = Instant::now();
         let mut request =
-            ThresholdRequest { variable: variable.into(), key, until, timeout_ms: None };
+            ThresholdRequest { variable: variable.into(), key, column, until, timeout_ms: None };
         loop {
             // In short waits, so that an edge that has gone silent is noticed.
             let wait = timeout.saturating_sub(started.elapsed()).min(SILENCE_MAX / 2);

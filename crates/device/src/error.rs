@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_flow::Withheld;
+use driftwood_flow::{QueryError, Withheld};
 use driftwood_protocol::{OpenError, device::DeviceError};
 
 use crate::sync::WrongUrl;
@@ -31,6 +31,9 @@ pub enum Error<S> {
         "this is no key or row of `{0}`: give each column a value of its type, and start `after` with the key"
     )]
     WrongPlace(String),
+    /// A query is wrong, too large, or no threshold.
+    #[error(transparent)]
+    Query(#[from] QueryError),
     /// The call does not suit the application, the role or the limits.
     #[error(transparent)]
     Device(#[from] DeviceError),

@@ -1,12 +1,29 @@
 //! Reading by name, with the checks that every read makes.
 
-use driftwood_flow::{App, Key, RelationId, Row, Rows, TallyKind, Value};
+use driftwood_flow::{App, Gathered, Key, Query, RelationId, Row, Rows, TallyKind, Value};
 use driftwood_protocol::device::{Device as Core, DeviceError};
 
 use crate::Error;
 
 /// A product is held as its sides, so its rows may be far more than there is memory for.
 pub(crate) const PRODUCT_ROWS_MAX: usize = 1_000_000;
+
+/// The answer to a query.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The names of its columns.
+    pub columns: Vec<String>,
+    /// In the order that was asked for.
+    pub rows: Vec<Row>,
+}
+
+impl Answer {
+    /// The answer to `query`, from what it has [gathered](gather).
+    pub fn of<S>(query: &Query, gathered: Gathered) -> Result<Self, Error<S>> {
+        let columns = query.columns().iter().map(|it| it.name.clone()).collect();
+        Ok(Self { columns, rows: gathered.answer()? })
+    }
+}
 
 /// The variable or view `name`.
 pub fn relation<S>(app: &App, name: &str) -> Result<RelationId, Error<S>> {
@@ -42,6 +59,12 @@ pub fn select<S>(
         Some(row) => collect(name, &rows, rows.after_with_prefix(row, key).take(limit)),
         None => collect(name, &rows, rows.with_prefix(key).take(limit)),
     }
+}
+
+/// A copy of the rows that `query` reads, all of which the device must hold.
+pub fn gather<S>(core: &Core, query: &Query) -> Result<Gathered, Error<S>> {
+    let holder = core.holder();
+    query.gather(holder.calendar(), |id, prefix| held(core, &holder.app()[id].name, prefix))
 }
 
 /// The tally `name`, if the value of its `key` may be read.

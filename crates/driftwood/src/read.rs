@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftwood_device::read;
 
 use crate::state::{Commit, State};
-use crate::{Device, Error, Key, Row, Rows, Value};
+use crate::{Answer, Device, Error, Key, Row, Rows, Value};
 
 impl Device {
     /// Every row of the variable or view `name`, in order.
@@ -32,6 +32,40 @@ impl Device {
         limit: usize,
     ) -> Result<Vec<Row>, Error> {
         read::select(self.state().core()?, name, key, after, limit)
+    }
+
+    /// Answers one `SELECT` from what the device holds. `$1` stands for the first of `parameters`.
+    ///
+    /// ```no_run
+    /// # fn example(device: &driftwood::Device) -> Result<(), driftwood::Error> {
+    /// let sql = "SELECT sku, name FROM products WHERE name ILIKE $1 ORDER BY name LIMIT 20";
+    /// let found = device.query(sql, &["%oat%".into()])?.rows;
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub fn query(&self, sql: &str, parameters: &[Value]) -> Result<Answer, Error> {
+        let query = self.app().query(sql, parameters, |_| true)?;
+        let gathered = read::gather(self.state().core()?, &query)?;
+        Answer::of(&query, gathered)
+    }
+
+    /// A threshold read: the answer to a [query](Self::query) once it has rows, or with none after `timeout`.
+    ///
+    /// It fails unless such a query then has rows for good, as `… WHERE count >= 100` does.
+    pub fn wait_for(
+        &self,
+        sql: &str,
+        parameters: &[Value],
+        timeout: Duration,
+    ) -> Result<Answer, Error> {
+        let query = self.app().query(sql, parameters, |_| true)?;
+        query.check_as_threshold()?;
+        let mut last = None;
+        self.wait(timeout, |state| {
+            let answer = last.insert(Answer::of(&query, read::gather(state.core()?, &query)?)?);
+            Ok((!answer.rows.is_empty()).then_some(()))
+        })?;
+        Ok(last.expect("a wait checks at least once"))
     }
 
     /// Lends the rows of `name` to `reader`, to count or search without a copy.

@@ -147,7 +147,7 @@ impl Plan {
                 list.iter_mut().for_each(bind)
             }
             Self::Filter { condition, .. } => bind(condition),
-            Self::Join { on, condition, .. } => on
+            Self::Join { on, condition, .. } | Self::LeftJoin { on, condition, .. } => on
                 .iter_mut()
                 .flat_map(|(left, right)| [left, right])
                 .chain(condition)

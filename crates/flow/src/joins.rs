@@ -103,7 +103,7 @@ impl JoinName {
     }
 }
 
-fn scanned_names(app: &App, plan: &Plan) -> String {
+pub(crate) fn scanned_names(app: &App, plan: &Plan) -> String {
     let scanned = plan.scanned();
     let names = app.relations().filter(|(id, _)| scanned.contains(id));
     match &Vec::from_iter(names.map(|(_, variable)| variable.name.as_str()))[..] {
@@ -278,12 +278,15 @@ fn is_bounded(app: &App, view: RelationId) -> bool {
 
 /// An intersection is a join whose key is the whole row.
 fn is_join(plan: &Plan) -> bool {
-    matches!(plan, Plan::Product { .. } | Plan::Join { .. } | Plan::Intersect { .. })
+    matches!(
+        plan,
+        Plan::Product { .. } | Plan::Join { .. } | Plan::LeftJoin { .. } | Plan::Intersect { .. }
+    )
 }
 
 fn has_key(join: &Plan) -> bool {
     match join {
-        Plan::Join { on, .. } => !on.is_empty(),
+        Plan::Join { on, .. } | Plan::LeftJoin { on, .. } => !on.is_empty(),
         _ => matches!(join, Plan::Intersect { .. }),
     }
 }

@@ -3,7 +3,9 @@
 mod build;
 mod display;
 mod grouping;
+mod growth;
 mod keys;
+mod order;
 mod outline;
 mod size;
 mod typing;
@@ -12,8 +14,14 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use serde::Serialize;
 
-pub(crate) use self::{build::conjunction, grouping::Measure, keys::Keys};
+pub(crate) use self::{
+    build::conjunction,
+    grouping::{Measure, null_safe_key},
+    keys::Keys,
+    order::Ranked,
+};
 pub use self::{
+    order::SortKey,
     outline::{Outline, OutlineNode},
     size::TooLarge,
 };
@@ -47,6 +55,18 @@ pub enum Plan {
     /// [`TallyKind::value`](crate::TallyKind::value) reads it. A key that was never written, or
     /// has a null in it, reads as the bottom level.
     Lookup { input: Arc<Plan>, tally: RelationId, key: Vec<Expr> },
+    /// The first `limit` input rows in `order`. Ties go by the rows' own order.
+    Top { input: Arc<Plan>, order: Vec<SortKey>, limit: u64 },
+    /// The rows of the [join](Self::Join), and each left row that is in none, followed by nulls.
+    ///
+    /// If `right` has only rows that meet a left one, `whole_right` is what it was narrowed from.
+    LeftJoin {
+        left: Arc<Plan>,
+        right: Arc<Plan>,
+        on: Vec<(Expr, Expr)>,
+        condition: Option<Expr>,
+        whole_right: Option<Arc<Plan>>,
+    },
 }
 
 /// What a fold computes. Nulls are skipped; over no values, all but the counts are null.
@@ -72,9 +92,11 @@ impl Plan {
             Self::Map { input, .. }
             | Self::Filter { input, .. }
             | Self::Fold { input, .. }
+            | Self::Top { input, .. }
             | Self::Lookup { input, .. } => vec![input],
             Self::Product { left, right }
             | Self::Join { left, right, .. }
+            | Self::LeftJoin { left, right, .. }
             | Self::Union { left, right }
             | Self::Intersect { left, right } => vec![left, right],
         }
@@ -86,7 +108,9 @@ impl Plan {
             Self::Map { columns: kept, .. } | Self::Lookup { key: kept, .. } => {
                 kept.iter().collect()
             }
-            Self::Join { on, .. } => on.iter().map(|(left, right)| [left, right][side]).collect(),
+            Self::Join { on, .. } | Self::LeftJoin { on, .. } => {
+                on.iter().map(|(left, right)| [left, right][side]).collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -98,10 +122,11 @@ impl Plan {
             Self::Map { columns, .. } => columns.len(),
             Self::Fold { group, aggregates, .. } => group.len() + aggregates.len(),
             Self::Lookup { input, .. } => input.width(app) + 1,
-            Self::Product { left, right } | Self::Join { left, right, .. } => {
-                left.width(app) + right.width(app)
-            }
+            Self::Product { left, right }
+            | Self::Join { left, right, .. }
+            | Self::LeftJoin { left, right, .. } => left.width(app) + right.width(app),
             Self::Filter { input, .. }
+            | Self::Top { input, .. }
             | Self::Union { left: input, .. }
             | Self::Intersect { left: input, .. } => input.width(app),
         }
@@ -123,6 +148,12 @@ impl Plan {
         };
         let below = self.inputs().into_iter().chain(self.subqueries());
         below.flat_map(|plan| plan.variables()).chain(own).collect()
+    }
+
+    /// Whether it has a top or a left join.
+    pub fn has_top_or_left_join(&self) -> bool {
+        matches!(self, Self::Top { .. } | Self::LeftJoin { .. })
+            || self.inputs().into_iter().any(|input| input.has_top_or_left_join())
     }
 
     /// The subqueries in the expressions of this operator alone.
@@ -151,9 +182,11 @@ impl Plan {
             Self::Map { input, .. }
             | Self::Filter { input, .. }
             | Self::Fold { input, .. }
+            | Self::Top { input, .. }
             | Self::Lookup { input, .. } => *input = replace(input),
             Self::Product { left, right }
             | Self::Join { left, right, .. }
+            | Self::LeftJoin { left, right, .. }
             | Self::Union { left, right }
             | Self::Intersect { left, right } => (*left, *right) = (replace(left), replace(right)),
         }
@@ -167,7 +200,7 @@ impl Plan {
                 list.iter().collect()
             }
             Self::Filter { condition, .. } => vec![condition],
-            Self::Join { on, condition, .. } => {
+            Self::Join { on, condition, .. } | Self::LeftJoin { on, condition, .. } => {
                 on.iter().flat_map(|(left, right)| [left, right]).chain(condition).collect()
             }
             _ => vec![],

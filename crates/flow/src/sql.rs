@@ -4,6 +4,7 @@
 //! word. Invariant: whatever is not understood is an error, never ignored. No file can overflow the
 //! stack or take exponential time: its length, its nesting and its plans are all bounded.
 
+mod absence;
 mod auth;
 mod builtin;
 mod call;
@@ -17,7 +18,9 @@ mod grant;
 mod known_part;
 mod misread;
 mod new_file;
+mod one_off;
 mod options;
+mod order;
 mod policy;
 mod query;
 mod scope;
@@ -28,6 +31,7 @@ mod view;
 use sqlparser::ast::Ident;
 
 pub use self::error::{SqlError, closest};
+pub(crate) use self::order::Window;
 use self::{
     dump::AddedKey,
     error::Fault,

@@ -1,7 +1,7 @@
 //! What JavaScript is told: a field of JSON, and then the values that the JSON describes.
 
 use driftwood_device::sync::{Schedule, SyncReport};
-use driftwood_device::{DiskError, Error, Event};
+use driftwood_device::{DiskError, Error, Event, read};
 use driftwood_flow::{App, Column, Relation, Row, TallyKind, Value};
 use driftwood_protocol::device::{Status, Undelivered, WriteId};
 use serde_json::{Value as Json, json};
@@ -35,6 +35,11 @@ impl Answer {
 
     pub fn rows(app: &App, name: &str, rows: &[Row]) -> Self {
         let json = json!({ "columns": column_names(app, name), "count": rows.len() });
+        Self::with_values(json, rows.iter().flat_map(|row| row.iter()))
+    }
+
+    pub fn selected(read::Answer { columns, rows }: read::Answer) -> Self {
+        let json = json!({ "columns": columns, "count": rows.len() });
         Self::with_values(json, rows.iter().flat_map(|row| row.iter()))
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftwood_device::sync::{Retry, Schedule};
 use driftwood_device::{Error, read};
-use driftwood_flow::{App, Key, TallyOp};
+use driftwood_flow::{App, Key, TallyOp, Value};
 use serde::Deserialize;
 
 use crate::values::{self, Given};
@@ -24,6 +24,7 @@ pub enum Call {
     Undelivered(u64),
     Discard(u64),
     Rows(Query),
+    Select(Select),
     Count(String),
     Value(Query),
     Listen(String),
@@ -77,6 +78,26 @@ pub struct Query {
     key: Vec<Given>,
     after: Option<BTreeMap<String, Given>>,
     limit: Option<u64>,
+}
+
+/// A one-off query.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Select {
+    pub sql: String,
+    parameters: Vec<Given>,
+    /// Whether it is being waited for.
+    pub is_threshold: bool,
+}
+
+impl Select {
+    pub fn parameters<S>(&self) -> Result<Vec<Value>, Error<S>> {
+        self.parameters
+            .iter()
+            .map(values::parameter)
+            .collect::<Result<_, _>>()
+            .map_err(Error::Config)
+    }
 }
 
 impl Call {

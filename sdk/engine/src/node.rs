@@ -133,6 +133,14 @@ impl Opened {
                 let rows = device.select(&query.name, &key, after.as_deref(), query.limit())?;
                 Ok(Answer::rows(app, &query.name, &rows))
             }
+            Call::Select(select) => {
+                let (sql, parameters) = (&select.sql, select.parameters()?);
+                let answer = match select.is_threshold {
+                    true => device.wait_for(sql, &parameters, Duration::ZERO),
+                    false => device.query(sql, &parameters),
+                };
+                answer.map(Answer::selected)
+            }
             Call::Count(name) => device.read(&name, |rows| Answer::plain(rows.len())),
             Call::Value(query) => Ok(Answer::value(&device.value(&query.name, query.key(app)?)?)),
             Call::Listen(name) => {

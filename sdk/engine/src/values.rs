@@ -49,6 +49,18 @@ pub fn key<'a, S>(
     Ok(Key::new(values))
 }
 
+/// A parameter has no column, so its own type decides. A whole `number` is an integer.
+pub fn parameter(given: &Given) -> Result<Value, String> {
+    let ty = match given {
+        Given::Null | Given::Boolean(_) => Type::Bool,
+        Given::Number(text) if text.parse::<i128>().is_err() => Type::Real,
+        Given::Number(_) | Given::Bigint(_) => Type::Int,
+        Given::String(_) => Type::Text,
+        Given::Bytes(_) => Type::Bytes,
+    };
+    convert(given, ty)
+}
+
 pub fn integer(given: &Given) -> Result<i64, String> {
     match given {
         Given::Bigint(text) => text.parse().or(Err(format!("{text} does not fit 64 bits"))),

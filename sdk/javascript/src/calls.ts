@@ -24,6 +24,7 @@ export type EngineCall =
   | { undelivered: number }
   | { discard: number }
   | { rows: TaggedQuery }
+  | { select: { sql: string; parameters: Tagged[]; isThreshold: boolean } }
   | { count: string }
   | { value: TaggedQuery }
   | { listen: string }

@@ -13,6 +13,7 @@ import type {
   Taking,
   Undelivered,
   Untyped,
+  Value,
   Write,
 } from "./types.js";
 import { Reader, tag, tagKey } from "./values.js";
@@ -128,8 +129,26 @@ export class Device<S extends Schema = Untyped> {
   async rows<N extends Name<S>>(name: N, { key, after, limit }: Query<S[N]> = {}): Promise<S[N]["row"][]> {
     const last = after && Object.fromEntries(Object.entries(after).map(([column, it]) => [column, tag(it)]));
     const answer = await this.#call({ rows: { name, key: tagKey(key ?? []), after: last, limit: whole(limit) } });
-    const { columns, count } = answer.json as { columns: string[]; count: number };
-    return valuesOf(answer).rows(columns, count);
+    return rowsOf(answer);
+  }
+
+  /** Answers one `SELECT` from what the device holds. `$1` stands for the first of `parameters`. */
+  async query(sql: string, parameters: readonly (Value | Date)[] = []): Promise<Record<string, Value>[]> {
+    return rowsOf(await this.#call({ select: { sql, parameters: tagKey(parameters), isThreshold: false } }));
+  }
+
+  /** The rows of a query once it has any, or none after `signal`. It fails unless the query then has some for good. */
+  async waitFor(
+    sql: string,
+    parameters: readonly (Value | Date)[] = [],
+    { signal }: Until = {},
+  ): Promise<Record<string, Value>[]> {
+    const select = { sql, parameters: tagKey(parameters), isThreshold: true };
+    for (;;) {
+      const answer = await this.#wait(signal, () => this.#call({ select }, signal));
+      const rows = answer ? await rowsOf(answer) : [];
+      if (!answer || rows.length > 0) return rows;
+    }
   }
 
   /** How many rows there are. */
@@ -261,6 +280,11 @@ export class Device<S extends Schema = Untyped> {
 
 function valuesOf(answer: Answer): Reader {
   return new Reader(answer.values ?? new Uint8Array());
+}
+
+function rowsOf(answer: Answer): Promise<Record<string, Value>[]> {
+  const { columns, count } = answer.json as { columns: string[]; count: number };
+  return valuesOf(answer).rows(columns, count);
 }
 
 /** JSON would turn what is not finite into no limit at all. */

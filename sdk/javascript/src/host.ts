@@ -63,7 +63,10 @@ export class Host {
     if ("syncAfter" in call) return this.#syncAfter(call.syncAfter);
     if ("syncsEnded" in call) return { json: this.#latest?.number ?? 0 };
     if ("next" in call) return this.#next(call.next);
+    const { rung } = this.#changed;
     const answer = await this.#ask(call);
+    // A threshold that is not reached is answered only once it is worth asking again.
+    if ("select" in call && call.select.isThreshold && (answer.json as { count: number }).count === 0) await rung;
     if ("subscribe" in call && answer.json === true) this.hurry();
     if ("unlisten" in call) this.#changed.ring();
     return answer;

@@ -1,6 +1,6 @@
 //! The handle that an application holds. A call may wait for the disk, but never for the network.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use driftwood::{Row, WriteId};
 
@@ -118,6 +118,21 @@ impl Device {
         limit: Option<u32>,
     ) -> Result<PickledRows> {
         Ok(PickledRows::new(self.columns(name), &self.select(name, key, after, limit)?))
+    }
+
+    /// Answers one `SELECT` from what the device holds. `$1` stands for the first of `parameters`.
+    #[uniffi::method(default(parameters = []))]
+    pub fn query(&self, sql: &str, parameters: &[Value]) -> Result<Rows> {
+        let answer = self.device.query(sql, &values::key(parameters)?)?;
+        Ok(Rows::new(&answer.columns, answer.rows))
+    }
+
+    /// A threshold read: the answer to a query once it has rows, or with none after the timeout. It fails
+    /// unless such a query then has rows for good.
+    pub fn wait_for(&self, sql: &str, parameters: &[Value], timeout_ms: u32) -> Result<Rows> {
+        let timeout = Duration::from_millis(timeout_ms.into());
+        let answer = self.device.wait_for(sql, &values::key(parameters)?, timeout)?;
+        Ok(Rows::new(&answer.columns, answer.rows))
     }
 
     /// How many rows `name` has.

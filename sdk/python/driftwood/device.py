@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 from . import driftwood_sdk as native
 from .events import Change, Stream, Sync
-from .values import from_pickled, from_rows, from_value, to_key
+from .values import from_pickled, from_rows, from_value, to_key, to_value
 
 
 class Write:
@@ -110,6 +110,15 @@ class Device:
         """The rows that start with `key` and follow the row `after`, in order, as named tuples."""
         last = None if after is None else to_key(after)
         return from_pickled(self._native.pickled_rows(name, to_key(key), last or None, limit))
+
+    def query(self, sql: str, *parameters: object) -> list[tuple]:
+        """Answers one SELECT from what the device holds. `$1` stands for the first parameter."""
+        return from_rows(self._native.query(sql, [to_value(it) for it in parameters]))
+
+    def wait_for(self, sql: str, *parameters: object, timeout: float) -> list[tuple]:
+        """The rows of a query once it has any, or none after `timeout`. It must then have some for good."""
+        values = [to_value(it) for it in parameters]
+        return from_rows(self._native.wait_for(sql, values, int(1000 * timeout)))
 
     def count(self, name):
         """How many rows there are."""

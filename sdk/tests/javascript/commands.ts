@@ -160,6 +160,11 @@ export class Commands {
     expect([await device.rows("tags", { key: [true] }), await device.rows("tags", { key: [false] })], [[TAG], []]);
     expect([await device.value("best", [1]), await device.value("best", [2])], [42n, null]);
     expect([await device.value("online", [1]), await device.value("online", [2])], [false, true]);
+    expect(await device.query("SELECT d FROM tags WHERE j = $1 AND c < $2", [j, 1.75]), [{ d }]);
+    await device.subscribe("best");
+    expect(await device.waitFor("SELECT score FROM best WHERE score >= $1", [42]), [{ score: 42n }]);
+    const unreached = { signal: AbortSignal.timeout(50) };
+    expect(await device.waitFor("SELECT score FROM best WHERE score >= $1", [43], unreached), []);
     await device.unsubscribe("tags");
   }
 

@@ -100,6 +100,9 @@ static class Player
         var tag = device.Rows("tags", true).Single();
         Require(Enumerable.Range(0, Tag.Length).All(place => place == 4 || Tag[place].Equals(tag[place])) && ((byte[])tag[4]).SequenceEqual((byte[])Tag[4]));
         Require(device.Rows("tags", false).Length == 0 && 42L.Equals(device.Value("best", 1)) && device.Value("best", 2) == null);
+        Require(Tag[3].Equals(device.Query("SELECT d FROM tags WHERE j = $1 AND $2 IS NULL", Tag[9], null).Single()[0]));
+        device.Subscribe("best");
+        Require(42L.Equals(device.WaitFor(TimeSpan.FromMinutes(1), "SELECT score FROM best WHERE score >= $1", 42).Single()[0]));
         device.Unsubscribe("tags");
     }
 

@@ -79,6 +79,9 @@ private class Player(val options: Options, val scope: CoroutineScope) {
         val tag = device.rows("tags", true).single()
         check(Array(TAG.size) { tag[it] }.contentDeepEquals(TAG.toTypedArray()) && device.rows("tags", false).isEmpty())
         check(device.value("best", 1) == 42L && device.value("best", 2) == null)
+        check(device.query("SELECT d FROM tags WHERE j = $1 AND $2 IS NULL", TAG[9], null).single()[0] == TAG[3])
+        device.subscribe("best")
+        check(device.waitFor("SELECT score FROM best WHERE score >= $1", 42).single()[0] == 42L)
         device.unsubscribe("tags")
     }
 }

@@ -160,6 +160,13 @@ static void use_every_kind(void) {
   driftwood_rows_free(&rows);
   OK(driftwood_value(device, "best", INTEGER(1), 1, &value));
   assert(value.integer == 42);
+  OK(driftwood_query(device, "SELECT b FROM tags WHERE j = $1", &tag[9], 1, &rows));
+  assert(rows.count == 1 && rows.values[0].integer == tag[1].integer);
+  driftwood_rows_free(&rows);
+  OK(driftwood_subscribe(device, "best"));
+  OK(driftwood_wait_for(device, "SELECT score FROM best WHERE score >= $1", INTEGER(42), 1, 60000, &rows));
+  assert(rows.count == 1 && rows.values[0].integer == 42);
+  driftwood_rows_free(&rows);
   OK(driftwood_unsubscribe(device, "tags"));
   assert(driftwood_subscribe(NULL, "tags") == DRIFTWOOD_RESULT_INVALID);
   assert(driftwood_subscribe(device, NULL) == DRIFTWOOD_RESULT_INVALID);

@@ -103,6 +103,10 @@ class Player:
         device.offer("best", 1, 42)
         assert device.rows("tags", True) == [TAG] and device.rows("tags", False) == []
         assert (device.value("best", 1), device.value("best", 2)) == (42, None)
+        assert device.query("SELECT d FROM tags WHERE j = $1 AND $2 IS NULL", TAG[9], None) == [("é🎮",)]
+        device.subscribe("best")
+        assert device.wait_for("SELECT score FROM best WHERE score >= $1", 42, timeout=60) == [(42,)]
+        assert device.wait_for("SELECT score FROM best WHERE score >= $1", 43, timeout=0.01) == []
         device.unsubscribe("tags")
 
 

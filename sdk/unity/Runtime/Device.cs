@@ -106,7 +106,7 @@ namespace Driftwood
             var rows = new Native.Rows();
             Call(call =>
             {
-                var query = new Query
+                var query = new Native.Query
                 {
                     Key = call.PinValues(start),
                     KeyLength = (IntPtr)start.Length,
@@ -116,6 +116,25 @@ namespace Driftwood
                 };
                 return driftwood_rows(device, call.Pin(name), ref query, out rows);
             });
+            return Marshalling.Take(ref rows);
+        }
+
+        /// <summary>Answers one SELECT from what the device holds. $1 stands for the first parameter.</summary>
+        public Row[] Query(string sql, params object[] parameters)
+        {
+            var rows = new Native.Rows();
+            var values = Marshalling.Parts(parameters);
+            Call(call => driftwood_query(device, call.Pin(sql), call.PinValues(values), (IntPtr)values.Length, out rows));
+            return Marshalling.Take(ref rows);
+        }
+
+        /// <summary>The rows of a query once it has any, or none after the timeout. It must then have some for good. It blocks.</summary>
+        public Row[] WaitFor(TimeSpan timeout, string sql, params object[] parameters)
+        {
+            var rows = new Native.Rows();
+            var values = Marshalling.Parts(parameters);
+            var timeoutMs = checked((uint)timeout.TotalMilliseconds);
+            Call(call => driftwood_wait_for(device, call.Pin(sql), call.PinValues(values), (IntPtr)values.Length, timeoutMs, out rows));
             return Marshalling.Take(ref rows);
         }
 

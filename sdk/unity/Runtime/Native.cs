@@ -78,6 +78,8 @@ namespace Driftwood
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_undelivered(Handle device, ulong after, out Rows rows);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_discard(Handle device, ulong write);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_rows(Handle device, IntPtr name, ref Query query, out Rows rows);
+        [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_query(Handle device, IntPtr sql, IntPtr parameters, IntPtr count, out Rows rows);
+        [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_wait_for(Handle device, IntPtr sql, IntPtr parameters, IntPtr count, uint timeoutMs, out Rows rows);
         [DllImport(Library, CallingConvention = C)] internal static extern void driftwood_rows_free(ref Rows rows);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_count(Handle device, IntPtr name, out ulong count);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_value(Handle device, IntPtr variable, IntPtr key, IntPtr keyLength, out Value value);

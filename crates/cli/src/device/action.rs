@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::{Folder, sync, undelivered};
 use crate::answer::Answer;
-use crate::table::{rows_table, table};
+use crate::table::{rows_table, table, value_cell};
 use crate::text::counted;
 
 #[derive(Subcommand)]
@@ -62,6 +62,11 @@ pub enum Action {
         /// The key, with commas between its columns.
         #[arg(allow_negative_numbers = true)]
         key: Option<String>,
+    },
+    /// Answer one SELECT from what the device holds.
+    Query {
+        /// The query.
+        sql: String,
     },
     /// Hand over the writes, and bring what the device holds up to date.
     Sync {
@@ -117,6 +122,7 @@ impl Action {
             }
             Self::List { name, limit } => list(device, &name, limit.unwrap_or(usize::MAX)),
             Self::Get { name, key } => get(device, &name, key.as_deref()),
+            Self::Query { sql } => query(device, &sql),
             Self::Sync { at } => sync::run(folder, at.as_deref()),
             Self::Status => status(device),
             Self::Undelivered => undelivered::list(device),
@@ -176,6 +182,15 @@ fn get(device: &Device, name: &str, key: Option<&str>) -> Result<Answer> {
     let rows: Vec<_> = device.read(name, |rows| rows.with_prefix(&key).collect())?;
     let text = if rows.is_empty() { "No such row.".into() } else { rows_table(relation, &rows) };
     Ok(Answer::new(text, json!({ "rows": json_rows(relation, &rows) })))
+}
+
+fn query(device: &Device, sql: &str) -> Result<Answer> {
+    let driftwood::Answer { columns, rows } = device.query(sql, &[])?;
+    let cells = rows.iter().map(|row| row.iter().map(value_cell));
+    let text = format!("{}\n{}.", table(&columns, cells), counted(rows.len(), "row"));
+    let to_json = |row: &Row| columns.iter().cloned().zip(row.iter().map(value_to_json)).collect();
+    let rows: Vec<serde_json::Value> = rows.iter().map(to_json).collect();
+    Ok(Answer::new(text, json!({ "columns": columns, "rows": rows })))
 }
 
 fn status(device: &Device) -> Result<Answer> {

@@ -6,6 +6,7 @@ mod connection;
 mod console;
 mod digest;
 mod follow;
+mod query;
 mod read;
 mod rows;
 pub mod schema;
@@ -32,6 +33,8 @@ pub enum Command {
     Write(write::Options),
     /// Read a key, a page, or every row.
     Read(read::Options),
+    /// Answer one SELECT over what the profile may read.
+    Query(query::Options),
     /// Write the rows of a file of CSV or JSON lines into a variable.
     Import(bulk::import::Options),
     /// Write every row of a variable or view to a file, or keep the exported tallies in a database.
@@ -59,6 +62,7 @@ impl Command {
             Self::Schema(connection) => schema::run(&connection),
             Self::Write(options) => write::run(options),
             Self::Read(options) => read::run(options),
+            Self::Query(options) => query::run(options),
             Self::Import(options) => bulk::import::run(&options),
             Self::Export(options) => bulk::export::run(&options),
             Self::Follow(options) => follow::run(options),

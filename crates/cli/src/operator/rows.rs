@@ -39,10 +39,13 @@ pub fn headings(relation: &RelationSchema) -> Vec<&str> {
 
 /// A row's values, in the order of its columns.
 pub fn cells(relation: &RelationSchema, row: &JsonRow) -> Vec<String> {
-    let show = |name| match row.get(name) {
+    headings(relation).into_iter().map(|name| json_cell(row.get(name))).collect()
+}
+
+pub fn json_cell(value: Option<&Json>) -> String {
+    match value {
         Some(Json::String(text)) => cell(text),
         Some(Json::Null) | None => "NULL".into(),
         Some(other) => cell(other),
-    };
-    headings(relation).into_iter().map(show).collect()
+    }
 }

@@ -17,20 +17,23 @@ use crate::{answer::Answer, text::seconds};
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("condition").required(true))]
 pub struct Options {
-    /// The variable.
+    /// The tally or view.
     name: String,
     /// The key, with commas between its columns.
     #[arg(allow_negative_numbers = true)]
     key: Option<String>,
-    /// Until a counter or a maximum is at least this.
+    /// Until a counter, a maximum, or a sum or count of what only grows is at least this.
     #[arg(long, group = "condition", value_name = "N", allow_negative_numbers = true)]
     at_least: Option<i64>,
     /// Until a minimum is at most this.
     #[arg(long, group = "condition", value_name = "N", allow_negative_numbers = true)]
     at_most: Option<i64>,
-    /// Until a grow-only set has the key, or its flag is raised.
+    /// Until a grow-only set or a view has the key for good, or its flag is raised.
     #[arg(long, group = "condition")]
     present: bool,
+    /// The column of a view that is compared [default: the last].
+    #[arg(long, value_name = "NAME", conflicts_with = "present")]
+    column: Option<String>,
     /// Fail after this long [default: never].
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     timeout: Option<Duration>,
@@ -49,7 +52,7 @@ pub fn run(options: &Options) -> Result<()> {
     let spinner =
         ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear).with_message("Waiting");
     spinner.enable_steady_tick(Duration::from_millis(100));
-    let page = client.wait_until(&options.name, key, until, timeout)?;
+    let page = client.wait_until_in(options.column.clone(), &options.name, key, until, timeout)?;
     drop(spinner);
     let page = page.with_context(|| {
         format!("not reached within {timeout:?}; raise --timeout, or leave it out")

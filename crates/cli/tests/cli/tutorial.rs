@@ -1,4 +1,4 @@
-//! Runs the tutorial and the example of slices, and checks that each prints what it says.
+//! Runs the tutorial, the recipes and the examples, and checks that each prints what it says.
 
 use std::{fs, path::Path};
 
@@ -24,16 +24,34 @@ fn the_tutorial_prints_what_it_says() {
 
 #[test]
 fn the_example_of_targeted_ads_prints_what_it_says() {
-    // Its daily caps would open again at midnight.
-    while std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() % 86_400 > 86_400 - 180 {
-        std::thread::sleep(std::time::Duration::from_secs(1));
-    }
+    keep_clear_of_midnight();
     let guide = include_str!("../../../../examples/targeted-ads/README.md");
     let (desk, postgres, receiver) = (Desk::new(""), Postgres::start(), Receiver::start());
     let guide = guide.replace("$DATABASE", &postgres.url()).replace("$RECEIVER", &receiver.url);
     let files = ["app.sql", "campaigns.csv", "catalog.sql", "contracts.csv", "targets.csv"];
     let _running = follow(&desk, &guide, "targeted-ads", &files);
     until(|| receiver.taken(), |taken| *taken == [(2, 3), (2, 5)].into());
+}
+
+#[test]
+fn the_leaderboard_prints_what_it_says() {
+    let guide = include_str!("../../../../examples/leaderboard/README.md");
+    follow(&Desk::new(""), guide, "leaderboard", &["app.sql"]);
+}
+
+#[test]
+fn the_recipes_print_what_they_say() {
+    keep_clear_of_midnight();
+    let guide = include_str!("../../../../docs/building/recipes.md");
+    let blocks = guide.split("```sql").skip(1).flat_map(|rest| rest.split("```").next());
+    follow(&Desk::new(&String::from_iter(blocks)), guide, "", &[]);
+}
+
+/// Daily caps would open again then.
+fn keep_clear_of_midnight() {
+    while std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() % 86_400 > 86_400 - 180 {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+    }
 }
 
 /// Returns the commands that the guide leaves running.

@@ -20,6 +20,7 @@ mod origins;
 mod pack;
 mod pinned;
 mod plain;
+mod query;
 mod read;
 mod reply;
 mod retry_slots;
@@ -113,6 +114,8 @@ pub(crate) struct Service {
     pub uploads: Uploads,
     pub batch_pieces: std::sync::Mutex<driftwood_protocol::batch_pieces::KeptPieces>,
     pub write_room: WriteRoom,
+    /// Held for the one query that is being answered.
+    pub query_turn: Arc<tokio::sync::Mutex<()>>,
     /// The kernel's memory for packs on fast links.
     pub bursts: Bursts,
     pub admission_control: AdmissionControl,
@@ -160,6 +163,7 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(read::read))
         .routes(routes!(read::read_by_url))
         .routes(routes!(read::read_token))
+        .routes(routes!(query::query))
         .routes(routes!(threshold::threshold))
         .routes(routes!(changes::changes))
         .routes(routes!(explain::why))

@@ -123,6 +123,7 @@ impl Server {
             buffers: Budget::new(http::BUFFERS_BYTES),
             uploads: http::Uploads::default(),
             batch_pieces: Default::default(),
+            query_turn: Default::default(),
             write_room: http::WriteRoom::default(),
             bursts: Bursts::default(),
             retry_slots: RetrySlots::new(Instant::now()),

@@ -10,6 +10,7 @@ mod links;
 mod operating;
 mod packs;
 mod policies;
+mod queries;
 mod reads;
 mod replication;
 mod slices;

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Expr, Plan, Retention, TallyKind, TooLarge, Type, TypeError, Value, calendar,
     expr::Domain,
-    optimise::{find_keys, optimise_view},
+    optimise::{find_keys, has_keys_at_once, optimise_view, widen},
     plan::Keys,
     slice,
     view::edition,
@@ -121,9 +121,9 @@ impl Draft {
         let plan = self.checked(plan)?;
         slice::check_as_written(&plan, &self.app)
             .map_err(|it| refuse(name, (it.problem, it.advice)))?;
-        let plan = optimise_view(&plan, &self.app);
+        let plan = optimise_view(&widen(&plan), &self.app);
         let view = self.view_as_written(name, columns, &plan)?;
-        self.optimised.extend((!self.app.is_sliced(view)).then_some(view));
+        self.optimised.extend((!has_keys_at_once(&plan)).then_some(view));
         Ok(view)
     }
 

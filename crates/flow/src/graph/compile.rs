@@ -10,7 +10,9 @@ use super::{Batch, Bounded, BoundedJoin, Graph, Load, Node, NodeId, Operator, Pu
 use crate::{
     App, Claims, Derivation, Expr, Plan, Row,
     inputs::tallies::Tallies,
-    operators::{Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Meter, Union},
+    operators::{
+        Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Meter, Padding, Top, Union,
+    },
 };
 
 /// Builds a [`Graph`]. Declare its sources first: compiling stops at them.
@@ -71,12 +73,15 @@ impl<'a, T: Tuple> Compiler<'a, T> {
                 let bound = self.claims.map(|claims| condition.with_claims(claims));
                 self.operator(Filter::new(bound.as_ref().unwrap_or(condition)), &inputs)
             }
-            Plan::Product { .. } | Plan::Join { .. } | Plan::Intersect { .. } => {
+            Plan::Product { .. }
+            | Plan::Join { .. }
+            | Plan::Intersect { .. }
+            | Plan::LeftJoin { .. } => {
                 self.bounded(Bounded::Join(Join::new(plan).into()), plan, &inputs)
             }
             Plan::Union { .. } => self.operator(Union, &inputs),
-            Plan::Scan(_) | Plan::Fold { .. } | Plan::Lookup { .. } => {
-                unreachable!("scans are sources, and folds and lookups are above the cut")
+            Plan::Scan(_) | Plan::Fold { .. } | Plan::Lookup { .. } | Plan::Top { .. } => {
+                unreachable!("scans are sources, and the others are above the cut")
             }
         }
     }
@@ -129,6 +134,14 @@ impl Compiler<'_, Row> {
                 let kind = this.app[*tally].tally_kind().expect("only tallies are looked up");
                 this.tallies.follow(*tally);
                 this.operator(Lookup::new(*tally, kind, key), &[input])
+            }
+            (Plan::Top { input, order, limit }, _) => {
+                let input = this.rows(input);
+                this.operator(Top::new(order, *limit), &[input])
+            }
+            (Plan::LeftJoin { left, right, .. }, _) => {
+                let inputs = [this.rows(left), this.monotone(plan, Self::rows)];
+                this.operator(Padding::new(left.width(this.app), right.width(this.app)), &inputs)
             }
             _ => this.monotone(plan, Self::rows),
         })

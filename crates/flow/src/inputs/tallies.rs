@@ -58,6 +58,13 @@ const ALWAYS: u64 = 0;
 const NEVER: u64 = u64::MAX - 1;
 const RUNG: u64 = u64::MAX;
 
+impl Rise {
+    /// From the bottom, for whoever starts to follow a tally.
+    pub fn first(tally: RelationId, key: &Key, level: Level) -> Self {
+        Self { tally, key: key.clone(), before: Level::default(), after: level }
+    }
+}
+
 impl Tallies {
     pub fn new(app: &App) -> Self {
         let mut tallies = Self::default();

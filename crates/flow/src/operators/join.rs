@@ -42,10 +42,12 @@ pub(crate) struct JoinSize {
 }
 
 impl<T: Tuple> Join<T> {
-    /// `plan` is a product, a join or an intersection.
+    /// `plan` is a product, an intersection or a join. Of a left join it gives only the pairs.
     pub fn new(plan: &Plan) -> Self {
         let ((left, right), condition) = match plan {
-            Plan::Join { on, condition, .. } => (on.iter().cloned().unzip(), condition.clone()),
+            Plan::Join { on, condition, .. } | Plan::LeftJoin { on, condition, .. } => {
+                (on.iter().cloned().unzip(), condition.clone())
+            }
             _ => Default::default(),
         };
         let sides =

@@ -1,7 +1,7 @@
 //! The operators, one a file. Each turns changes of its inputs into changes of its output.
 //!
 //! Map, filter, meter, join (which also intersects) and union are monotone, and work on rows and derivations alike.
-//! Distinct, fold, lookup and gate are not, and work on rows, above a view's cut.
+//! Distinct, fold, top, padding, lookup and gate are not, and work on rows, above a view's cut.
 
 mod distinct;
 mod filter;
@@ -11,6 +11,8 @@ mod join;
 mod lookup;
 mod map;
 mod meter;
+mod padding;
+mod top;
 mod union;
 
 pub(crate) use distinct::Distinct;
@@ -21,4 +23,6 @@ pub(crate) use join::{Join, JoinSize};
 pub(crate) use lookup::Lookup;
 pub(crate) use map::Map;
 pub(crate) use meter::Meter;
+pub(crate) use padding::Padding;
+pub(crate) use top::Top;
 pub(crate) use union::Union;

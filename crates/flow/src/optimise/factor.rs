@@ -55,7 +55,8 @@ pub(super) fn with_more_keys(plan: &Arc<Plan>, app: &App) -> Option<Arc<Plan>> {
 }
 
 fn count_keys(plan: &Plan) -> usize {
-    let own = if let Plan::Join { on, .. } = plan { on.len() } else { 0 };
+    let own =
+        if let Plan::Join { on, .. } | Plan::LeftJoin { on, .. } = plan { on.len() } else { 0 };
     own + plan.inputs().into_iter().map(|input| count_keys(input)).sum::<usize>()
 }
 

@@ -1,11 +1,12 @@
-//! Pushes conditions and the choice of columns into a scan, a union, an intersection or a fold.
+//! Pushes conditions and the choice of columns into a scan, a union, an intersection, a fold,
+//! a top or a left join.
 //!
-//! Invariant: a fold's input keeps a key, if any aggregate would notice two rows becoming one.
+//! Invariant: the input of a top or a fold keeps a key, if it would notice two rows becoming one.
 
 use std::sync::Arc;
 
-use super::{block::COPIED_TERMS_MAX, optimise};
-use crate::{Aggregate, App, BinaryOp, Expr, Function, Plan, plan::Keys};
+use super::{block::COPIED_TERMS_MAX, left_join, optimise};
+use crate::{Aggregate, App, BinaryOp, Expr, Function, Plan, SortKey, plan::Keys};
 
 /// The rows of `plan` that meet `conditions`, with at least the columns `wanted`.
 ///
@@ -22,8 +23,9 @@ pub(super) fn restrict(
             terms += condition.terms().unwrap_or(COPIED_TERMS_MAX + 1);
             terms <= COPIED_TERMS_MAX
         };
-        // Claims can be tested only below the cut.
-        accepts(plan, condition) && (condition.reads_claims() || is_small())
+        // Claims can be tested only below the cut, and a left join copies nothing.
+        let is_free = condition.reads_claims() || matches!(**plan, Plan::LeftJoin { .. });
+        accepts(plan, condition, app) && (is_free || is_small())
     });
     for column in outside.iter().flat_map(Expr::columns) {
         if !wanted.contains(&column) {
@@ -43,6 +45,8 @@ pub(super) fn restrict(
                 results.filter(|(column, _)| wanted.contains(column)).unzip();
             (fold(input, group, &aggregates, app), (0..group.len()).chain(held).collect())
         }
+        Plan::Top { input, order, limit } => top(input, order, *limit, &wanted, app),
+        Plan::LeftJoin { .. } => left_join::restrict(plan, inside.clone(), &wanted, app),
         Plan::Map { input, columns } => {
             let columns = wanted.iter().map(|column| columns[*column].clone()).collect();
             (optimise(&input.clone().map(columns), app), wanted)
@@ -58,8 +62,9 @@ pub(super) fn restrict(
 }
 
 /// Whether `condition` may be tested on the inputs of `plan` instead of on its output.
-fn accepts(plan: &Plan, condition: &Expr) -> bool {
+fn accepts(plan: &Plan, condition: &Expr, app: &App) -> bool {
     match plan {
+        Plan::LeftJoin { left, .. } => condition.columns().iter().all(|&at| at < left.width(app)),
         Plan::Union { .. } | Plan::Intersect { .. } => true,
         // A fold without groups has a row even if its input has none.
         Plan::Fold { group, .. } => {
@@ -67,6 +72,29 @@ fn accepts(plan: &Plan, condition: &Expr) -> bool {
         }
         _ => false,
     }
+}
+
+/// A top of as few columns as give the same `wanted` ones, and which those are.
+fn top(
+    input: &Arc<Plan>,
+    order: &[SortKey],
+    limit: u64,
+    wanted: &[usize],
+    app: &App,
+) -> (Arc<Plan>, Vec<usize>) {
+    let is_sorted = |column: &usize| order.iter().any(|key| key.column == *column);
+    // Ties go by the columns from the first, so each before a wanted one may decide what that is.
+    let last_deciding = wanted.iter().copied().filter(|column| !is_sorted(column)).max();
+    let keys = Keys::of(input, app);
+    let mut kept = Vec::from_iter(0..keys.width());
+    for column in (0..keys.width()).rev().filter(|it| Some(*it) > last_deciding && !is_sorted(it)) {
+        if keys.is_key(kept.iter().copied().filter(|other| *other != column)) {
+            kept.remove(column);
+        }
+    }
+    let order =
+        order.iter().map(|key| SortKey { column: place(&kept, key.column), ..*key }).collect();
+    (Arc::new(Plan::Top { input: optimise(&input.clone().pick(&kept), app), order, limit }), kept)
 }
 
 fn fold(input: Arc<Plan>, group: &[usize], aggregates: &[Aggregate], app: &App) -> Arc<Plan> {
@@ -128,6 +156,6 @@ fn count(plan: &Arc<Plan>) -> Arc<Plan> {
     plan.with_inputs(count).map(vec![saturated])
 }
 
-fn place(held: &[usize], column: usize) -> usize {
+pub(super) fn place(held: &[usize], column: usize) -> usize {
     held.iter().position(|other| *other == column).expect("a column that is read is kept")
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{BinaryOp, Expr, Plan, RelationId};
+use crate::{BinaryOp, Expr, Plan, RelationId, UnaryOp};
 
 impl Plan {
     pub(crate) fn map(self: Arc<Self>, columns: Vec<Expr>) -> Arc<Self> {
@@ -33,6 +33,25 @@ impl Plan {
             None if on.is_empty() => self.product(right),
             condition => Arc::new(Self::Join { left: self, right, on, condition }),
         }
+    }
+
+    /// A left join on `conditions`, which are over both rows. The optimiser finds its keys.
+    pub(crate) fn left_join(self: Arc<Self>, right: Arc<Self>, conditions: Vec<Expr>) -> Arc<Self> {
+        let condition = conjunction(conditions);
+        Arc::new(Self::LeftJoin { left: self, right, on: Vec::new(), condition, whole_right: None })
+    }
+
+    /// The rows for which no row of `right` meets `conditions`. `widths` are those of the two.
+    pub(crate) fn without(
+        self: Arc<Self>,
+        right: Arc<Self>,
+        widths: [usize; 2],
+        conditions: Vec<Expr>,
+    ) -> Arc<Self> {
+        let marked = (0..widths[1]).map(Expr::Column).chain([Expr::Literal(true.into())]);
+        let is_padded = Expr::unary(UnaryOp::IsNull, Expr::Column(widths[0] + widths[1]));
+        let joined = self.left_join(right.map(marked.collect()), conditions);
+        joined.filter(vec![is_padded]).pick(&Vec::from_iter(0..widths[0]))
     }
 
     pub(crate) fn product(self: Arc<Self>, right: Arc<Self>) -> Arc<Self> {

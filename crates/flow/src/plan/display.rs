@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::{Aggregate, App, Expr, Plan, RelationId};
+use crate::{Aggregate, App, Expr, Plan, RelationId, SortKey};
 
 impl Plan {
     /// The plan as a tree, with the names that `app` gives to relations and columns.
@@ -55,13 +55,17 @@ impl Plan {
             }
             Self::Filter { condition, .. } => format!("Filter [{}]", condition.show(&names)),
             Self::Product { .. } => "Product".into(),
-            Self::Join { on, condition, .. } => {
+            Self::Join { on, condition, .. } | Self::LeftJoin { on, condition, .. } => {
                 let pair = |(left, right): &(Expr, Expr)| {
                     format!("{} = {}", left.show(&inputs[0].names), right.show(&inputs[1].names))
                 };
                 let on = on.iter().map(pair).collect::<Vec<_>>().join(", ");
                 let rest = condition.as_ref().map(|c| format!(" where [{}]", c.show(&names)));
-                format!("Join [{on}]{}", rest.unwrap_or_default())
+                let kind = if matches!(self, Self::Join { .. }) { "Join" } else { "LeftJoin" };
+                format!("{kind} [{on}]{}", rest.unwrap_or_default())
+            }
+            Self::Top { order, limit, .. } => {
+                format!("Top {limit} by [{}]", SortKey::show_list(order, &names))
             }
             Self::Union { .. } => return ("Union".into(), inputs[0].names.clone()),
             Self::Intersect { .. } => return ("Intersect".into(), inputs[0].names.clone()),
@@ -93,6 +97,21 @@ impl fmt::Display for Plan {
 struct Drawing {
     lines: Vec<String>,
     names: Vec<String>,
+}
+
+impl SortKey {
+    pub(crate) fn show_list(order: &[Self], names: &[String]) -> String {
+        let show = |key: &Self| {
+            let direction = match (key.is_descending, key.nulls_first) {
+                (false, false) => "",
+                (false, true) => " NULLS FIRST",
+                (true, true) => " DESC",
+                (true, false) => " DESC NULLS LAST",
+            };
+            Expr::Column(key.column).show(names) + direction
+        };
+        Vec::from_iter(order.iter().map(show)).join(", ")
+    }
 }
 
 impl Aggregate {

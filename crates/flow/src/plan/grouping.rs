@@ -32,7 +32,8 @@ impl Plan {
                 None => folds.push(vec![measure]),
             }
         }
-        let on: Vec<_> = keys.iter().enumerate().flat_map(null_safe_key).collect();
+        let on = keys.iter().enumerate().flat_map(|(column, key)| null_safe_key(column, key.1));
+        let on = Vec::from_iter(on.map(|key| (key.clone(), key)));
         let plans = folds.iter().map(|fold| self.clone().fold(width, keys, fold));
         let Some(joined) = plans.reduce(|left, right| left.join(right, on.clone(), vec![])) else {
             return self.fold(width, keys, &[]);
@@ -75,10 +76,10 @@ impl Measure {
     }
 }
 
-/// Join keys that match a group with itself. Null is a group too, though it equals nothing.
-fn null_safe_key((column, (_, domain)): (usize, &(Expr, Domain))) -> Vec<(Expr, Expr)> {
+/// Join keys by which a column matches itself, even where it is null.
+pub(crate) fn null_safe_key(column: usize, domain: Domain) -> Vec<Expr> {
     let column = Expr::Column(column);
-    let keys = if domain.nullable {
+    if domain.nullable {
         let filled = |ty: Type| {
             Expr::Call(Function::Coalesce, vec![column.clone(), Expr::Literal(ty.example())])
         };
@@ -86,6 +87,5 @@ fn null_safe_key((column, (_, domain)): (usize, &(Expr, Domain))) -> Vec<(Expr, 
         domain.ty.map(filled).into_iter().chain([is_null]).collect()
     } else {
         vec![column]
-    };
-    keys.into_iter().map(|key| (key.clone(), key)).collect()
+    }
 }

@@ -35,8 +35,13 @@ impl Keys {
 
     /// Whether no two rows agree on all of `columns`.
     pub fn is_key(&self, columns: impl IntoIterator<Item = usize>) -> bool {
+        self.fixes(columns.into_iter().map(|column| self.columns[column]), &self.columns)
+    }
+
+    /// Whether rows that agree on the `known` values agree on the `sought` ones.
+    fn fixes(&self, known: impl IntoIterator<Item = usize>, sought: &[usize]) -> bool {
         let mut fixed = vec![false; self.values];
-        columns.into_iter().for_each(|column| fixed[self.columns[column]] = true);
+        known.into_iter().for_each(|value| fixed[value] = true);
         let mut waiting: Vec<_> = self.dependencies.iter().collect();
         loop {
             let before = waiting.len();
@@ -46,7 +51,7 @@ impl Keys {
                 !applies
             });
             if waiting.len() == before {
-                return self.columns.iter().all(|value| fixed[*value]);
+                return sought.iter().all(|value| fixed[*value]);
             }
         }
     }
@@ -73,6 +78,11 @@ impl Keys {
                 }
                 condition.iter().for_each(|condition| self.assume(condition, &row));
             }
+            Plan::LeftJoin { on, condition, .. } => {
+                row = self.left_join([&inputs[0], &inputs[1]], on, condition.as_ref());
+            }
+            Plan::Top { limit: ..=1, .. } => self.dependencies.push((Vec::new(), row.clone())),
+            Plan::Top { .. } => {}
             Plan::Union { .. } => row = self.fresh(inputs[0].len()),
             Plan::Intersect { .. } => {
                 inputs[0].iter().zip(&inputs[1]).for_each(|(a, b)| self.equate((*a, *b)));
@@ -88,6 +98,25 @@ impl Keys {
             }
         }
         row
+    }
+
+    /// The right side's values get new numbers, since what is known of them is not true of nulls.
+    fn left_join(
+        &mut self,
+        [left, right]: [&[usize]; 2],
+        on: &[(Expr, Expr)],
+        condition: Option<&Expr>,
+    ) -> Vec<usize> {
+        let mut deciding = Vec::from_iter(on.iter().map(|(key, _)| self.value_of(key, left)));
+        deciding.extend(condition.iter().flat_map(|it| it.columns()).filter_map(|at| left.get(at)));
+        let matched = Vec::from_iter(on.iter().map(|(_, key)| self.value_of(key, right)));
+        // The partners of one left row differ in these columns. Most often there is only one partner.
+        let is_enough = |len: &usize| self.fixes([&matched, &right[..*len]].concat(), right);
+        let len = (0..right.len()).find(is_enough).unwrap_or(right.len());
+        let padded = self.fresh(right.len());
+        deciding.extend(&padded[..len]);
+        self.dependencies.push((deciding, padded.clone()));
+        [left, &padded].concat()
     }
 
     fn assume(&mut self, condition: &Expr, row: &[usize]) {

@@ -31,6 +31,16 @@ impl Plan {
                 }
                 condition.iter().try_for_each(|condition| assume(condition, &mut row))?;
             }
+            Self::LeftJoin { on, condition, .. } => {
+                for (left, right) in on {
+                    Domain::common("=", &[left.domain(&inputs[0])?, right.domain(&inputs[1])?])?;
+                }
+                condition.iter().try_for_each(|condition| assume(condition, &mut row.clone()))?;
+                row[inputs[0].len()..].iter_mut().for_each(|padded| padded.nullable = true);
+            }
+            Self::Top { order, .. } => {
+                order.iter().try_for_each(|key| Expr::Column(key.column).domain(&row).map(drop))?;
+            }
             Self::Union { .. } => return side_by_side("UNION", inputs, |a, b| a || b),
             Self::Intersect { .. } => return side_by_side("INTERSECT", inputs, |a, b| a && b),
             Self::Fold { group, aggregates, .. } => {

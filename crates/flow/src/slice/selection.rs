@@ -152,6 +152,14 @@ fn check_above_cut(plan: &Plan, app: &App) -> Result<(), Unsliceable> {
             "has a claim in the ON of a LEFT JOIN",
             "give the tally's key from columns, and compare those with the claim in WHERE",
         ),
+        Plan::LeftJoin { .. } => (
+            "tests a claim against the left side in the ON of a LEFT JOIN, or in a NOT EXISTS",
+            "there, compare claims only with the right side's columns; test the left's in WHERE",
+        ),
+        Plan::Filter { input, .. } if input.has_top_or_left_join() => (
+            "tests a claim after a LIMIT, or on the right side of a LEFT JOIN",
+            "test it in the WHERE of the query that has the LIMIT, or in the ON of the LEFT JOIN",
+        ),
         Plan::Map { .. } => return Err(COMPUTED),
         _ => (
             "tests a claim after an aggregate, or together with a tally's value",

@@ -222,10 +222,10 @@ impl Slices {
         sent
     }
 
-    /// Notes the first write of a key.
-    pub(crate) fn key_written(&mut self, tally: RelationId, key: &Key) {
+    /// Notes that a key of a scanned tally is sent from now on, or is no more.
+    pub(crate) fn apply_key(&mut self, tally: RelationId, key: &Key, sign: Sign) {
         for (_, index) in self.scanned.iter_mut().filter(|(scanned, _)| *scanned == tally) {
-            index.apply(key, key.clone(), Sign::Added);
+            index.apply(key, key.clone(), sign);
         }
     }
 

@@ -1,5 +1,7 @@
 //! `auth.uid()` and `auth.jwt()`, and the lists and subqueries that claims are tested against.
 
+use std::sync::Arc;
+
 use sqlparser::ast::{self, BinaryOperator, Query};
 
 use super::{
@@ -9,7 +11,7 @@ use super::{
     expression::{Expressions, constant},
     query::Duplicates,
 };
-use crate::{BinaryOp, Claim, Claims, Expr, Function, Type, TypeError, Value, expr::Domain};
+use crate::{BinaryOp, Claim, Claims, Expr, Function, Plan, Type, TypeError, Value, expr::Domain};
 
 const CLAIM_HELP: &str = "write auth.uid() for the subject, or auth.jwt()->>'name' for a claim";
 
@@ -133,6 +135,15 @@ impl Expressions<'_> {
 
     /// `sought IN (query)`, where `sought` is one value or several in parentheses.
     pub(super) fn in_query(&mut self, sought: &ast::Expr, query: &Query) -> Outcome<Expr> {
+        self.key_and_query(sought, query).map(|(key, query)| Expr::InQuery(key, query))
+    }
+
+    /// The two sides of that, converted to the same types.
+    pub(super) fn key_and_query(
+        &mut self,
+        sought: &ast::Expr,
+        query: &Query,
+    ) -> Outcome<(Vec<Expr>, Arc<Plan>)> {
         let Some(binder) = self.binder else {
             let help = "it may stand only in the WHERE of a view";
             return Err(Fault::unsupported("IN (SELECT …) in this place", help));
@@ -159,7 +170,7 @@ impl Expressions<'_> {
             columns.push(sides[1].substitute(&|column| Expr::Column(column - width)));
         }
         self.row.truncate(width);
-        Ok(Expr::InQuery(key, rows.plan.map(columns)))
+        Ok((key, rows.plan.map(columns)))
     }
 }
 

@@ -3,9 +3,10 @@
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
 
 use super::{
-    Fault, Outcome, builtin, clauses::check_call, expression::Expressions, from::plain_name,
+    Fault, Outcome, builtin, clauses::check_call, coercion::widen_to, expression::Expressions,
+    from::plain_name,
 };
-use crate::{Aggregate, Expr, Function, TypeError, plan::Measure};
+use crate::{Aggregate, BinaryOp, Expr, Function, Type, TypeError, Value, plan::Measure};
 
 const FUNCTIONS: &[Function] = &[
     Function::Abs,
@@ -32,6 +33,7 @@ const CLOCKS: &[&str] = &[
     "UNIXEPOCH",
 ];
 
+const INEXACT: &[&str] = &["POWER", "POW", "SQRT", "EXP", "LN", "LOG", "LOG10"];
 const DICE: &[&str] = &["RANDOM", "RAND", "RANDOMBLOB", "UUID", "GEN_RANDOM_UUID", "NEXTVAL"];
 
 impl Expressions<'_> {
@@ -48,7 +50,12 @@ impl Expressions<'_> {
             return is_bare.then_some(Expr::Today).ok_or_else(fault);
         }
         if let Some(aggregate) = AGGREGATES.iter().find(|aggregate| aggregate.name() == name) {
-            return self.aggregate(*aggregate, arguments(call)?);
+            return self.aggregate(*aggregate, call, None);
+        }
+        if name == "AVG" {
+            let sum = self.aggregate(Aggregate::Sum(0), call, Some(Type::Numeric))?;
+            let count = self.aggregate(Aggregate::CountOf(0), call, None)?;
+            return self.binary(BinaryOp::Div, sum, count);
         }
         let function = FUNCTIONS.iter().find(|function| function.name() == name);
         let builtin = builtin::NAMES.iter().find(|known| **known == name);
@@ -68,24 +75,33 @@ impl Expressions<'_> {
     }
 
     /// Notes the aggregate, and returns the column that stands for it.
-    fn aggregate(&mut self, aggregate: Aggregate, arguments: Arguments) -> Outcome<Expr> {
-        let name = aggregate.name();
+    fn aggregate(
+        &mut self,
+        aggregate: Aggregate,
+        call: &ast::Function,
+        widened_to: Option<Type>,
+    ) -> Outcome<Expr> {
+        let (name, arguments) =
+            (if widened_to.is_some() { "AVG" } else { aggregate.name() }, arguments(call)?);
         if let Some(clause) = self.without_aggregates {
             let help = "test an aggregate in HAVING, or compute it in a subquery or another view";
             return Err(Fault::new(format!("{name} cannot be in {clause}"), help));
         }
         let is_distinct =
             arguments.is_distinct && !matches!(aggregate, Aggregate::Min(_) | Aggregate::Max(_));
-        let measure = match arguments.list[..] {
+        self.without_aggregates = Some("another aggregate");
+        let mut measure = match arguments.list[..] {
             [None] if aggregate == Aggregate::CountOf(0) && !is_distinct => {
                 Measure { aggregate: Aggregate::Count, argument: None, is_distinct }
             }
             [None] => return Err(Fault::new("only COUNT(*) takes `*`", "name a column")),
             [Some(argument)] => {
-                self.without_aggregates = Some("another aggregate");
-                let argument = Some(self.bind(argument)?);
-                self.without_aggregates = None;
-                Measure { aggregate, argument, is_distinct }
+                let mut argument = self.bind(argument)?;
+                let mut domain = argument.domain(&self.row)?;
+                widened_to
+                    .into_iter()
+                    .try_for_each(|ty| widen_to(ty, &mut argument, &mut domain))?;
+                Measure { aggregate, argument: Some(argument), is_distinct }
             }
             _ => {
                 let error = TypeError::Arity { operator: name, found: arguments.list.len() };
@@ -93,6 +109,14 @@ impl Expressions<'_> {
                 return Err(Fault::from(error).with_help(help));
             }
         };
+        if let Some(filter) = &call.filter {
+            // Aggregates skip nulls, so a row that fails the filter gives one.
+            let value = measure.argument.take().unwrap_or(Expr::Literal(true.into()));
+            let arms = vec![self.condition(filter)?, value, Expr::Literal(Value::Null)];
+            (measure.aggregate, measure.argument) =
+                (aggregate, Some(Expr::Call(Function::Case, arms)));
+        }
+        self.without_aggregates = None;
         let argument = measure.argument.iter().map(|argument| argument.domain(&self.row));
         let domain = measure.aggregate.domain(&argument.collect::<Result<Vec<_>, _>>()?, true)?;
         let first = self.row.len() - self.measures.len();
@@ -103,6 +127,11 @@ impl Expressions<'_> {
         });
         Ok(Expr::Column(first + index))
     }
+}
+
+pub(super) fn is_aggregate(call: &ast::Function) -> bool {
+    let mut names = AGGREGATES.iter().map(|it| it.name()).chain(["AVG"]);
+    names.any(|name| call.name.to_string().eq_ignore_ascii_case(name))
 }
 
 pub(super) struct Arguments<'a> {
@@ -132,11 +161,22 @@ fn unknown(name: &str) -> Fault {
         _ if DICE.contains(&name) => {
             differs("have the writer choose the value, and store it in a column")
         }
-        "AVG" => Fault::unsupported(name, "write CAST(SUM(x) AS DOUBLE PRECISION) / COUNT(x)"),
+        _ if INEXACT.contains(&name) => Fault::unsupported(
+            name,
+            "platforms round it differently: multiply, or compute it in the program that reads the view",
+        ),
+        _ if name.starts_with("JSON") || name.starts_with("ARRAY") => Fault::unsupported(
+            name,
+            "there is no JSON and there are no arrays: give each field a column, and each list a table",
+        ),
         _ => {
             let functions = FUNCTIONS.iter().map(|function| function.name());
             let functions = functions.chain(builtin::NAMES.iter().copied());
-            Fault::unknown("function", name, functions.chain(AGGREGATES.iter().map(|a| a.name())))
+            Fault::unknown(
+                "function",
+                name,
+                functions.chain(AGGREGATES.iter().map(|a| a.name())).chain(["AVG"]),
+            )
         }
     }
 }

@@ -11,9 +11,9 @@ use sqlparser::{
     tokenizer::Span,
 };
 
-use super::{Fault, Outcome, query::Binder, statement::is_word};
+use super::{Fault, Outcome, call::is_aggregate, query::Binder, statement::is_word};
 
-const UNORDERED: &str = "a view is a set: sort, page or cut its rows when you read them";
+const ORDER_BY_LIMIT: &str = "write ORDER BY … LIMIT";
 const UNWINDOWED: &str = "use GROUP BY in another view, and join that";
 const REMOVE: &str = "remove it; docs/building/sql.md lists what a view may use";
 
@@ -22,8 +22,8 @@ impl Binder<'_> {
         let Query {
             with,
             body: _,
-            order_by,
-            limit_clause,
+            order_by: _,
+            limit_clause: _,
             fetch,
             locks,
             for_clause,
@@ -35,15 +35,8 @@ impl Binder<'_> {
             let help = "make each subquery a view of its own; views may come in any order";
             return Err(Fault::unsupported("WITH", help).or_at(with.with_token.0.span));
         }
-        if let Some(order_by) = order_by {
-            return Err(self.refuse("ORDER BY", order_by.span(), UNORDERED));
-        }
-        if let Some(limit) = limit_clause {
-            let clause = if limit.to_string().contains("LIMIT") { "LIMIT" } else { "OFFSET" };
-            return Err(self.refuse(clause, limit.span(), UNORDERED));
-        }
         let clauses = [
-            (fetch.is_some(), "FETCH", UNORDERED),
+            (fetch.is_some(), "FETCH", ORDER_BY_LIMIT),
             (!locks.is_empty() || for_clause.is_some(), "FOR", REMOVE),
             (settings.is_some(), "SETTINGS", REMOVE),
             (format_clause.is_some(), "FORMAT", REMOVE),
@@ -88,15 +81,15 @@ impl Binder<'_> {
                 "DISTINCT ON",
                 "use GROUP BY, with MIN or MAX",
             ),
-            (top.is_some(), "TOP", UNORDERED),
+            (top.is_some(), "TOP", ORDER_BY_LIMIT),
             (exclude.is_some(), "EXCLUDE", "list the columns that you want"),
             (into.is_some(), "INTO", REMOVE),
             (!lateral_views.is_empty(), "LATERAL", REMOVE),
             (prewhere.is_some(), "PREWHERE", "use WHERE"),
             (!connect_by.is_empty(), "CONNECT BY", "views cannot be recursive"),
-            (!cluster_by.is_empty(), "CLUSTER BY", UNORDERED),
-            (!distribute_by.is_empty(), "DISTRIBUTE BY", UNORDERED),
-            (!sort_by.is_empty(), "SORT BY", UNORDERED),
+            (!cluster_by.is_empty(), "CLUSTER BY", ORDER_BY_LIMIT),
+            (!distribute_by.is_empty(), "DISTRIBUTE BY", ORDER_BY_LIMIT),
+            (!sort_by.is_empty(), "SORT BY", ORDER_BY_LIMIT),
             (!named_window.is_empty(), "WINDOW", UNWINDOWED),
             (qualify.is_some(), "QUALIFY", UNWINDOWED),
         ];
@@ -183,8 +176,8 @@ pub(super) fn check_call(call: &Function) -> Outcome<()> {
     if over.is_some() {
         return Err(Fault::unsupported("a window function", UNWINDOWED));
     }
-    if filter.is_some() {
-        return Err(Fault::unsupported("FILTER", "use CASE, as in COUNT(CASE WHEN … THEN 1 END)"));
+    if filter.is_some() && !is_aggregate(call) {
+        return Err(Fault::new("only an aggregate takes FILTER", "use CASE"));
     }
     let has_clauses = matches!(args, FunctionArguments::List(list) if !list.clauses.is_empty());
     let has_options = *parameters != FunctionArguments::None || null_treatment.is_some();

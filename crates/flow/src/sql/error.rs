@@ -59,11 +59,19 @@ pub(super) struct Fault {
     help: String,
     /// The position of a later declaration that must come first. That is no mistake by itself.
     pub awaited: Option<usize>,
+    /// A relation that is there, and that the caller of a one-off query may not read.
+    pub hidden: Option<String>,
 }
 
 impl Fault {
     pub fn new(message: impl Into<String>, help: impl Into<String>) -> Self {
-        Self { span: Span::empty(), message: message.into(), help: help.into(), awaited: None }
+        Self {
+            span: Span::empty(),
+            message: message.into(),
+            help: help.into(),
+            awaited: None,
+            hidden: None,
+        }
     }
 
     /// `name` is not one of the `known` names of its kind.
@@ -117,6 +125,10 @@ impl Fault {
 
     pub fn awaiting(self, declaration: Option<usize>) -> Self {
         Self { awaited: declaration, ..self }
+    }
+
+    pub fn hiding(self, relation: Option<String>) -> Self {
+        Self { hidden: relation, ..self }
     }
 
     pub fn in_source(self, source: &str) -> SqlError {

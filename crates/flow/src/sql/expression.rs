@@ -207,6 +207,22 @@ impl<'a> Expressions<'a> {
                 let escape = escape_char.as_deref().map(escape_character).transpose()?;
                 (self.call(Function::Like { escape }, [&**expr, pattern])?, *negated)
             }
+            Sql::ILike { negated, any: false, expr, pattern, escape_char } => {
+                let escape = escape_char.as_deref().map(escape_character).transpose()?;
+                if escape.is_some_and(|it| it.is_ascii_alphabetic()) {
+                    return Err(Fault::new("a letter cannot escape in ILIKE", r"write ESCAPE '\'"));
+                }
+                let like = Function::Like { escape };
+                let lower = |text| match text {
+                    Expr::Literal(Value::Text(text)) => {
+                        Expr::Literal(text.to_ascii_lowercase().as_str().into())
+                    }
+                    text => Expr::Call(Function::Lower, vec![text]),
+                };
+                let operands = self.arguments_of(like, &[expr, pattern])?;
+                self.checked(Expr::Call(like, operands.clone()))?;
+                (Expr::Call(like, operands.into_iter().map(lower).collect()), *negated)
+            }
             _ => return Err(unsupported(expr)),
         })
     }
@@ -335,12 +351,16 @@ fn escape_character(escape: &ast::Expr) -> Outcome<char> {
 fn unsupported(expr: &ast::Expr) -> Fault {
     use ast::Expr as Sql;
     match expr {
-        Sql::Subquery(_) | Sql::Exists { .. } => Fault::unsupported(
+        Sql::Exists { .. } => Fault::unsupported(
+            "EXISTS in this place",
+            "put it in WHERE by itself or after AND; for OR, write two SELECTs and a UNION",
+        ),
+        Sql::Subquery(_) => Fault::unsupported(
             "a subquery in an expression",
-            "move it to FROM, and JOIN it; or write column IN (SELECT …)",
+            "move it to FROM, and JOIN or LEFT JOIN it; or write column IN (SELECT …)",
         ),
         Sql::AnyOp { .. } | Sql::AllOp { .. } => Fault::unsupported("ANY or ALL", auth::ANY_HELP),
-        Sql::ILike { .. } => Fault::unsupported("ILIKE", "write LOWER(a) LIKE LOWER(b)"),
+
         Sql::Rollup(_) | Sql::Cube(_) | Sql::GroupingSets(_) => {
             Fault::unsupported("grouping in several ways at once", "write a view for each grouping")
         }

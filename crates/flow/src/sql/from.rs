@@ -1,4 +1,4 @@
-//! `FROM`: tables, subqueries and joins. An inner join is a product and a filter; a left join is a lookup.
+//! `FROM`: tables, subqueries and joins. An inner join is a product and a filter; a left join of a tally is a lookup.
 
 use std::sync::Arc;
 
@@ -18,8 +18,8 @@ use super::{
 };
 use crate::{BinaryOp, Expr, Function, Plan, Relation, RelationId, TallyKind, expr::Domain};
 
-const OUTER_JOINS: &str = "the only outer join is LEFT JOIN onto the whole key of a tally, where a \
-                           missing counter reads 0; for anything else use JOIN";
+const WHOLE_KEY: &str = "give the tally's whole key, or LEFT JOIN a subquery of it, as in \
+                         (SELECT key, SUM(count) AS count FROM tally GROUP BY key)";
 
 impl Binder<'_> {
     pub(super) fn sources(&self, items: &[TableWithJoins]) -> Outcome<Scope> {
@@ -69,9 +69,11 @@ impl Binder<'_> {
     fn find(&self, name: &ObjectName) -> Outcome<RelationId> {
         let ident = plain_name(name)?;
         let name = name_of(ident);
-        self.app.find(&name).ok_or_else(|| {
+        let found = self.app.find(&name);
+        found.filter(|&id| (self.may_read)(id)).ok_or_else(|| {
             Fault::unknown("table or view", &name, self.declared.iter().map(String::as_str))
                 .awaiting(self.declared.iter().position(|later| *later == name))
+                .hiding(found.map(|_| name.clone()))
                 .or_at(ident.span)
         })
     }
@@ -91,9 +93,11 @@ impl Binder<'_> {
                 self.left_join(scope, relation, on)
             }
             JoinOperator::Right(_) | JoinOperator::RightOuter(_) => {
-                refuse("RIGHT JOIN", OUTER_JOINS)
+                refuse("RIGHT JOIN", "swap the two sides, and write LEFT JOIN")
             }
-            JoinOperator::FullOuter(_) => refuse("FULL JOIN", OUTER_JOINS),
+            JoinOperator::FullOuter(_) => {
+                refuse("FULL JOIN", "write a LEFT JOIN each way, and a UNION of the two")
+            }
             _ => Err(Fault::unsupported("this kind of join", "use JOIN, CROSS JOIN or LEFT JOIN")),
         }
     }
@@ -127,7 +131,7 @@ impl Binder<'_> {
         }
     }
 
-    /// Binds the condition as that of an inner join, and then swaps the product for a lookup.
+    /// Binds the condition as that of an inner join, and then swaps the product for a left join or a lookup.
     fn left_join(
         &self,
         scope: &mut Scope,
@@ -136,11 +140,14 @@ impl Binder<'_> {
     ) -> Outcome<()> {
         let id =
             if let TableFactor::Table { name, .. } = table { Some(self.find(name)?) } else { None };
-        let Some((id, kind)) = id.and_then(|id| Some((id, self.app[id].tally_kind()?))) else {
-            return Err(Fault::new("LEFT JOIN needs a tally on its right", OUTER_JOINS));
-        };
+
         let (input, width, left) = (scope.plan.clone(), scope.row.len(), scope.bindings.len());
         let conditions = self.pair_up(scope, table, on)?;
+        let Some((id, kind)) = id.and_then(|id| Some((id, self.app[id].tally_kind()?))) else {
+            scope.plan = input.left_join(scope.plan.inputs()[1].clone(), conditions);
+            scope.row[width..].iter_mut().for_each(|padded| padded.nullable = true);
+            return Ok(());
+        };
         let key = lookup_key(&self.app[id], width, &conditions).map_err(Fault::within(on))?;
         let value = Expr::Column(width);
         let key_columns = key.iter().map(|part| if_written(kind, &value, part));
@@ -208,7 +215,7 @@ fn lookup_key(tally: &Relation, width: usize, conditions: &[Expr]) -> Outcome<Ve
     }
     let given = key.into_iter().zip(&tally.columns).map(|(part, column)| {
         let message = || format!("this LEFT JOIN does not give key column `{}`", column.name);
-        part.ok_or_else(|| Fault::new(message(), OUTER_JOINS))
+        part.ok_or_else(|| Fault::new(message(), WHOLE_KEY))
     });
     given.collect()
 }

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use super::{Fault, SqlError, locate, misread};
-use crate::{App, Grant, Right, TallyKind};
+use crate::{App, Definition, Grant, Right, TallyKind};
+
+const JOIN_TABLES: &str = "join only tables, and have a server keep them up to date";
 
 impl App {
     /// Checks a file with which a cluster is to start, or which is to follow `old`.
@@ -87,15 +89,27 @@ impl App {
         if hidden.is_empty() {
             return Ok(());
         }
-        let or_product = if self.is_sliced(view) { ", or a product with its slice," } else { "" };
+        let is_later =
+            matches!(&self[view].definition, Definition::View(it) if it.has_top_or_left_join());
+        let (work, instead) = match (is_later, self.is_sliced(view)) {
+            (true, _) => (
+                "applies the LIMIT, or finds what has no match,",
+                "have a server read the view, and write its rows to a table",
+            ),
+            (false, true) => (
+                "does a join with a tally or an aggregate, or a product with its slice,",
+                JOIN_TABLES,
+            ),
+            (false, false) => ("does a join with a tally or an aggregate", JOIN_TABLES),
+        };
         let message = format!(
             "`{name}` would send `{role}` rows of {} that are not in the view, because its holder \
-             does a join with a tally or an aggregate{or_product} itself",
+             {work} itself",
             hidden.join(" and ")
         );
         let help = format!(
             "if that is meant, write GRANT SELECT ON {name} TO {role} WITH UNMATCHED ROWS; if not, \
-             join only tables, and have a server keep them up to date"
+             {instead}"
         );
         Err(locate(self.source(), name, None, message, &help))
     }

@@ -1,4 +1,4 @@
-//! `SELECT`, `UNION` and `INTERSECT`, each turned into the plainest plan that means the same.
+//! `SELECT`, `UNION`, `INTERSECT` and `EXCEPT`, each turned into the plainest plan that means the same.
 //!
 //! Making that plan a good one is left to the optimiser.
 
@@ -6,29 +6,32 @@ use std::sync::Arc;
 
 use sqlparser::{
     ast::{
-        self, Distinct, GroupByExpr, Ident, Query, Select, SelectItem,
-        SelectItemQualifiedWildcardKind, SetExpr, SetOperator, SetQuantifier, Spanned,
+        self, Distinct, GroupByExpr, Ident, Select, SelectItem, SelectItemQualifiedWildcardKind,
+        SetExpr, SetOperator, SetQuantifier, Spanned,
     },
     tokenizer::{Span, TokenWithSpan},
 };
 
 use super::{
     Fault, Outcome,
+    absence::except,
     clauses::check_wildcard,
     coercion::{rounds_numeric, widen},
     expression::Expressions,
     from::plain_name,
     misread::Misreadings,
+    order::selected,
     scope::{Scope, columns_of, resolve},
     statement::name_of,
 };
-use crate::{App, Expr, Plan, TooLarge, TypeError, expr::Domain};
+use crate::{App, Expr, Plan, RelationId, TooLarge, TypeError, expr::Domain};
 
 /// Resolves the names in one statement, and checks its types.
 pub(super) struct Binder<'a> {
     pub app: &'a App,
-    /// Every relation in the file, including those not yet in `app`.
+    /// Every relation that may be named: in a file, also those not yet in `app`.
     pub declared: &'a [String],
+    pub may_read: &'a dyn Fn(RelationId) -> bool,
     pub tokens: &'a [TokenWithSpan],
     pub misreadings: &'a Misreadings,
 }
@@ -56,29 +59,37 @@ pub(super) enum Duplicates {
 }
 
 impl Binder<'_> {
-    pub fn query(&self, query: &Query, duplicates: Duplicates) -> Outcome<Rows> {
-        self.check_query(query)?;
-        self.body(&query.body, duplicates, 1)
-    }
-
-    fn body(&self, body: &SetExpr, duplicates: Duplicates, depth: usize) -> Outcome<Rows> {
+    /// The rows, and for each key that they are `sorted_by`, the column that has it.
+    pub fn body(
+        &self,
+        body: &SetExpr,
+        sorted_by: &[&ast::Expr],
+        duplicates: Duplicates,
+        depth: usize,
+    ) -> Outcome<(Rows, Vec<usize>)> {
         TooLarge::NESTING.check(depth)?;
-        match body {
-            SetExpr::Select(select) => self
-                .select(select, duplicates)
-                .map_err(|fault| fault.or_at(select.select_token.0.span)),
-            SetExpr::Query(query) => self.query(query, duplicates),
+        let rows = match body {
+            SetExpr::Select(select) => {
+                let rows = self.select(select, sorted_by, duplicates);
+                return rows.map_err(|fault| fault.or_at(select.select_token.0.span));
+            }
+            SetExpr::Query(query) => self.query(query, duplicates)?,
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
-                let side = |side| self.body(side, Duplicates::Merge, depth + 1);
-                let (left, right_rows) = (side(left)?, side(right)?);
+                let side = |side| self.body(side, &[], Duplicates::Merge, depth + 1);
+                let (left, right_rows) = (side(left)?.0, side(right)?.0);
                 self.check_set_operation(*op, *set_quantifier, right)?;
-                combine(*op, left, right_rows)
+                combine(*op, left, right_rows)?
             }
             _ => {
                 let help = "a view is a SELECT; constant rows belong in a table";
-                Err(Fault::unsupported("this kind of query", help).or_at(body.span()))
+                return Err(Fault::unsupported("this kind of query", help).or_at(body.span()));
             }
-        }
+        };
+        let column = |key: &&ast::Expr| {
+            selected(key, rows.headings.iter(), |_, _| false)?.ok_or_else(|| unselected(key))
+        };
+        let columns = sorted_by.iter().map(column).collect::<Outcome<_>>()?;
+        Ok((rows, columns))
     }
 
     fn check_set_operation(
@@ -88,10 +99,7 @@ impl Binder<'_> {
         right: &SetExpr,
     ) -> Outcome<()> {
         let (clause, help) = match (op, how) {
-            (SetOperator::Except | SetOperator::Minus, _) => (
-                op.to_string(),
-                "filter with WHERE, or LEFT JOIN a set and keep the rows where its key IS NULL",
-            ),
+            (SetOperator::Minus, _) => (op.to_string(), "write EXCEPT"),
             (_, SetQuantifier::None | SetQuantifier::Distinct) => return Ok(()),
             (_, SetQuantifier::All) => (
                 format!("{op} ALL"),
@@ -102,13 +110,15 @@ impl Binder<'_> {
         Err(self.refuse(&clause, right.span(), help))
     }
 
-    fn select(&self, select: &Select, duplicates: Duplicates) -> Outcome<Rows> {
+    fn select(
+        &self,
+        select: &Select,
+        sorted_by: &[&ast::Expr],
+        duplicates: Duplicates,
+    ) -> Outcome<(Rows, Vec<usize>)> {
         self.check_select(select)?;
         let mut scope = self.sources(&select.from)?;
-        let mut expressions = Expressions::new(&scope, "WHERE", self.misreadings);
-        expressions.binder = Some(self);
-        let condition = select.selection.iter().map(|condition| expressions.condition(condition));
-        scope.plan = scope.plan.clone().filter(condition.collect::<Outcome<_>>()?);
+        select.selection.iter().try_for_each(|condition| self.restrict(&mut scope, condition))?;
 
         let mut expressions = Expressions::with_aggregates(&scope, self.misreadings);
         let mut items = Vec::new();
@@ -116,24 +126,45 @@ impl Binder<'_> {
             items.extend(select_item(item, &mut expressions).map_err(Fault::within(item))?);
             TooLarge::COLUMNS.check(items.len())?;
         }
+        let (shown, is_distinct) = (items.len(), select.distinct == Some(Distinct::Distinct));
+        let mut sort_columns = Vec::new();
+        for key in sorted_by {
+            let headings = items[..shown].iter().map(|(heading, _)| heading);
+            let value = match selected(key, headings, |a, b| items[a].1 == items[b].1)? {
+                Some(column) => items[column].1.clone(),
+                None => expressions.bind(key)?,
+            };
+            let column = items.iter().position(|(_, item)| *item == value).unwrap_or(items.len());
+            if column == items.len() {
+                if is_distinct {
+                    return Err(unselected(key));
+                }
+                items.push((Heading { name: None, span: key.span() }, value));
+            }
+            sort_columns.push(column);
+        }
+
         let (mut plan, mut row) = (scope.plan.clone(), scope.row.clone());
-        if let Some(grouped) = self.group(select, &mut items, expressions)? {
+        if let Some(grouped) = self.group(select, &mut items, shown, expressions)? {
             (plan, row) = grouped;
         }
 
-        let (headings, mut columns): (Vec<_>, Vec<_>) = items.into_iter().unzip();
-        if duplicates == Duplicates::Keep && select.distinct != Some(Distinct::Distinct) {
+        let (mut headings, mut columns): (Vec<_>, Vec<_>) = items.into_iter().unzip();
+        headings.truncate(shown);
+        if duplicates == Duplicates::Keep && !is_distinct {
             columns.extend((0..row.len()).map(Expr::Column));
         }
         let row = columns.iter().map(|column| column.domain(&row)).collect::<Result<_, _>>()?;
-        Ok(Rows { plan: plan.map(columns), row, headings })
+        Ok((Rows { plan: plan.map(columns), row, headings }, sort_columns))
     }
 
     /// If the `SELECT` aggregates: the rows of its groups, over which `items` are then rewritten.
+    /// The first `shown` of those are selected.
     fn group(
         &self,
         select: &Select,
         items: &mut [(Heading, Expr)],
+        shown: usize,
         mut expressions: Expressions,
     ) -> Outcome<Option<(Arc<Plan>, Vec<Domain>)>> {
         let scope = expressions.scope.expect("a SELECT has a FROM");
@@ -147,9 +178,9 @@ impl Binder<'_> {
                 ));
             }
         };
-        let keys = keys
-            .iter()
-            .map(|key| group_key(key, scope, items, self.misreadings).map_err(Fault::within(key)));
+        let keys = keys.iter().map(|key| {
+            group_key(key, scope, &items[..shown], self.misreadings).map_err(Fault::within(key))
+        });
         let keys = keys.collect::<Outcome<Vec<_>>>()?;
         let having =
             select.having.iter().map(|having| Ok((having, expressions.condition(having)?)));
@@ -173,6 +204,11 @@ impl From<&Ident> for Heading {
     fn from(ident: &Ident) -> Self {
         Self { name: Some(name_of(ident)), span: ident.span }
     }
+}
+
+fn unselected(key: &ast::Expr) -> Fault {
+    let message = "after DISTINCT, UNION, INTERSECT or EXCEPT, only selected columns can sort";
+    Fault::new(message, "select it, or sort in an outer query").or_at(key.span())
 }
 
 fn select_item(item: &SelectItem, expressions: &mut Expressions) -> Outcome<Vec<(Heading, Expr)>> {
@@ -264,7 +300,11 @@ fn per_group(expr: &Expr, keys: &[(Expr, Domain)], scope: &Scope) -> Outcome<Exp
 }
 
 fn combine(op: SetOperator, left: Rows, right: Rows) -> Outcome<Rows> {
-    let operator = if op == SetOperator::Union { "UNION" } else { "INTERSECT" };
+    let operator = match op {
+        SetOperator::Union => "UNION",
+        SetOperator::Intersect => "INTERSECT",
+        _ => "EXCEPT",
+    };
     if left.row.len() != right.row.len() {
         let error = TypeError::Widths { operator, left: left.row.len(), right: right.row.len() };
         let span = Span::union_iter(right.headings.iter().map(|heading| heading.span));
@@ -293,10 +333,10 @@ fn combine(op: SetOperator, left: Rows, right: Rows) -> Outcome<Rows> {
     };
     let headings = left.headings;
     let (left, right) = (converted(left.plan, left_columns), converted(right.plan, right_columns));
-    let plan = if op == SetOperator::Union {
-        Plan::Union { left, right }
-    } else {
-        Plan::Intersect { left, right }
+    let plan = match op {
+        SetOperator::Union => Arc::new(Plan::Union { left, right }),
+        SetOperator::Intersect => Arc::new(Plan::Intersect { left, right }),
+        _ => except(left, right, &row),
     };
-    Ok(Rows { plan: Arc::new(plan), row, headings })
+    Ok(Rows { plan, row, headings })
 }

@@ -15,6 +15,7 @@ pub(super) struct Scope {
 }
 
 /// A column that a query can refer to.
+#[derive(Clone)]
 pub(super) struct Binding {
     pub table: Option<String>,
     pub name: Option<String>,

@@ -40,6 +40,7 @@ impl View {
         let binder = Binder {
             app: draft.app(),
             declared,
+            may_read: &|_| true,
             tokens: &self.tokens,
             misreadings: &self.misreadings,
         };

@@ -22,6 +22,8 @@ pub enum Content {
     WholeTally(RelationId),
     /// A tally's exact values under the keys that meet this condition.
     FilteredTally(RelationId, String),
+    /// A tally's exact values under the keys that come first, which this describes.
+    Leaders(RelationId, String),
 }
 
 impl App {
@@ -34,12 +36,17 @@ impl App {
             None => Content::ExactLevels(lookup.tally),
         });
         let tallies = cut.whole_tallies.keys().map(|&tally| {
-            let Some(conditions) = cut.conditions_on(tally) else {
-                return Content::WholeTally(tally);
-            };
             let names = Vec::from_iter(self[tally].columns.iter().map(|it| it.name.clone()));
-            let conditions = Vec::from_iter(conditions.iter().map(|it| it.show(&names)));
-            Content::FilteredTally(tally, conditions.join(", or "))
+            let show =
+                |any: Vec<Expr>| Vec::from_iter(any.iter().map(|it| it.show(&names))).join(", or ");
+            match (cut.rankings.get(&tally), cut.conditions_on(tally).map(show)) {
+                (Some(ranking), None) => Content::Leaders(tally, ranking.show(&names)),
+                (Some(ranking), Some(any)) => {
+                    Content::Leaders(tally, format!("{} where {any}", ranking.show(&names)))
+                }
+                (None, Some(any)) => Content::FilteredTally(tally, any),
+                (None, None) => Content::WholeTally(tally),
+            }
         });
         rows.chain(levels).chain(tallies).collect()
     }
@@ -89,8 +96,8 @@ impl App {
     }
 
     /// The variables, with their names, of which a holder of `view` receives rows that match nothing, and
-    /// so are not in the view. It needs them to do a join with a tally or an aggregate itself, or
-    /// to multiply its slice by them.
+    /// so are not in the view. It needs them to do a join with a tally or an aggregate itself, to test a
+    /// left join, to apply a `LIMIT`, or to multiply its slice by them.
     pub fn unmatched(&self, view: RelationId) -> Vec<(RelationId, &str)> {
         let unmatched = Cut::of(self, view).unmatched;
         let variables = self.relations().filter(|(id, _)| unmatched.contains(id));

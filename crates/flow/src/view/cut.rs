@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 
-use super::factors::Factors;
+use super::{factors::Factors, leaders::Ranking, shape::key_of};
 use crate::{
     App, Expr, Key, Plan, RelationId, Value,
     calendar::is_daily,
@@ -30,9 +30,13 @@ pub(crate) struct Cut {
     /// Tallies that are carried exact, and whatever the carriers hold. Each has the conditions on its
     /// key, of which a key must meet one to be sent. Keys never change, so the states still merge.
     pub whole_tallies: BTreeMap<RelationId, Vec<Option<Expr>>>,
-    /// The variables that are sent even where they match no row of the view, because the holder
-    /// does the matching.
+    /// Those of which only the leaders are sent.
+    pub rankings: BTreeMap<RelationId, Ranking>,
+    /// The variables that are sent even where they give no row of the view, because the holder
+    /// does the matching, or the choosing.
     pub unmatched: BTreeSet<RelationId>,
+    /// Each ranking that has been met, and whether it is a top's.
+    ranked: Vec<(Ranking, bool)>,
 }
 
 /// A lookup whose key comes from a carrier's row.
@@ -83,9 +87,11 @@ impl Cut {
         let factors = Factors::of(app, relation).plans;
         factors.iter().for_each(|plan| _ = cut.descend(app, plan));
         cut.note_product(&Vec::from_iter(&factors));
+        cut.settle_rankings();
         // Nothing is sent of a local tally.
         cut.lookups.retain(|lookup| !app[lookup.tally].is_local());
         cut.whole_tallies.retain(|&tally, _| !app[tally].is_local());
+        cut.rankings.retain(|&tally, _| !app[tally].is_local());
         cut.unmatched.retain(|&variable| !app[variable].is_local());
         cut
     }
@@ -122,6 +128,9 @@ impl Cut {
             }
             return self.carriers.iter().position(|carrier| carrier == plan);
         }
+        if matches!(**plan, Plan::Filter { .. }) || GatePlan::find(plan, app).is_some() {
+            self.note_left_joins(app, plan);
+        }
         match (&**plan, GatePlan::find(plan, app)) {
             (_, Some(gate)) => {
                 self.look_up(app, gate.input, gate.tally, gate.key, Some(gate.limits))
@@ -148,12 +157,52 @@ impl Cut {
                         self.unmatched.extend(plan.scanned())
                     }
                     Plan::Product { .. } => self.note_product(&plan.inputs()),
+                    Plan::LeftJoin { right, whole_right: None, .. } => self.note_sent(app, right),
+                    Plan::Top { .. } | Plan::Fold { .. } => {
+                        let is_top = matches!(other, Plan::Top { .. });
+                        match Ranking::of(plan, app) {
+                            Some(ranking) => self.ranked.push((ranking, is_top)),
+                            None if is_top => self.note_sent(app, plan),
+                            None => {}
+                        }
+                    }
                     _ => {}
                 }
                 plan.inputs().into_iter().for_each(|input| _ = self.descend(app, input));
             }
         }
         None
+    }
+
+    /// Notes that the holder gets all the rows under `plan`, though it may show only some.
+    fn note_sent(&mut self, app: &App, plan: &Plan) {
+        let tallies = plan.variables().into_iter().filter(|&id| app[id].tally_kind().is_some());
+        self.unmatched.extend(tallies.chain(plan.scanned()));
+    }
+
+    /// The rows of a left join are sent before any test of them, as that of `NOT EXISTS`. If its
+    /// right side is local, only the device itself could have made that test.
+    fn note_left_joins(&mut self, app: &App, plan: &Plan) {
+        match plan {
+            Plan::LeftJoin { right, .. }
+                if right.variables().iter().any(|&id| !app[id].is_local()) =>
+            {
+                self.unmatched.extend(plan.scanned());
+            }
+            _ => plan.inputs().into_iter().for_each(|input| self.note_left_joins(app, input)),
+        }
+    }
+
+    /// Leaders are enough only for a tally that is scanned for nothing else.
+    fn settle_rankings(&mut self) {
+        for (ranking, is_top) in &self.ranked {
+            let alike = self.ranked.iter().filter(|(other, _)| other == ranking).count();
+            if alike == self.whole_tallies[&ranking.tally].len() {
+                self.rankings.insert(ranking.tally, ranking.clone());
+            } else if *is_top {
+                self.unmatched.insert(ranking.tally);
+            }
+        }
     }
 
     /// Each side is sent even to a holder whose slice of another side is empty.
@@ -241,15 +290,21 @@ impl Cut {
         };
         match &**plan {
             Plan::Map { input, columns } => through(input, &|at| Some(columns[at].clone())),
-            Plan::Filter { input, .. } | Plan::Lookup { input, .. } => {
+            Plan::Filter { input, .. } | Plan::Lookup { input, .. } | Plan::Top { input, .. } => {
                 through(input, &within(input))
             }
             Plan::Fold { input, group, .. } if !group.is_empty() => {
                 through(input, &|at| group.get(at).copied().map(Expr::Column))
             }
-            Plan::Product { left, right } | Plan::Join { left, right, .. } => {
+            Plan::Product { left, right }
+            | Plan::Join { left, right, .. }
+            | Plan::LeftJoin { left, right, .. } => {
                 let of_right = |at: usize| at.checked_sub(left.width(app)).map(Expr::Column);
-                through(left, &within(left)).or_else(|| through(right, &of_right))
+                // An expression could make a key of the nulls that stand in for a right row.
+                let is_sound = !matches!(**plan, Plan::LeftJoin { .. })
+                    || key.iter().all(|part| part.as_column().is_some());
+                through(left, &within(left))
+                    .or_else(|| through(right, &of_right).filter(|_| is_sound))
             }
             _ => None,
         }
@@ -261,11 +316,11 @@ pub(crate) fn is_carrier(app: &App, plan: &Plan) -> bool {
     is_monotone(app, plan) && (!plan.reads_claims() || Selection::fits(plan))
 }
 
-/// Whether `plan` has no tally, no fold and no `CURRENT_DATE`, its subqueries aside.
+/// Whether `plan` has no tally, fold, top, left join or `CURRENT_DATE`, its subqueries aside.
 pub(crate) fn is_monotone(app: &App, plan: &Plan) -> bool {
     match plan {
         Plan::Scan(variable) => app[*variable].tally_kind().is_none(),
-        Plan::Fold { .. } | Plan::Lookup { .. } => false,
+        Plan::Fold { .. } | Plan::Lookup { .. } | Plan::Top { .. } | Plan::LeftJoin { .. } => false,
         _ if plan.expressions().into_iter().any(Expr::reads_today) => false,
         _ => plan.inputs().into_iter().all(|input| is_monotone(app, input)),
     }
@@ -305,12 +360,15 @@ pub(super) fn columns_of_inputs<'a>(
                 .for_each(|&place| want(&mut wanted, &columns[place], 0));
         }
         Plan::Filter { condition, .. } => want(&mut wanted, condition, 0),
-        Plan::Join { left, on, condition, .. } => {
+        Plan::Join { left, on, condition, .. } | Plan::LeftJoin { left, on, condition, .. } => {
             condition.iter().for_each(|condition| want(&mut wanted, condition, 0));
             for (left_key, right_key) in on {
                 want(&mut wanted, left_key, 0);
                 want(&mut wanted, right_key, left.width(app));
             }
+        }
+        Plan::Top { input, order, .. } => {
+            wanted.extend(order.iter().map(|key| key.column).chain(key_of(app, input)))
         }
         Plan::Intersect { left, .. } => wanted.extend(0..left.width(app)),
         Plan::Fold { input, group, .. } => {
@@ -326,7 +384,10 @@ pub(super) fn columns_of_inputs<'a>(
         }
         Plan::Scan(_) | Plan::Product { .. } | Plan::Union { .. } => {}
     }
-    if let Plan::Product { left, right } | Plan::Join { left, right, .. } = plan {
+    if let Plan::Product { left, right }
+    | Plan::Join { left, right, .. }
+    | Plan::LeftJoin { left, right, .. } = plan
+    {
         let width = left.width(app);
         let of_right = wanted.split_off(&width).iter().map(|column| column - width).collect();
         vec![(left, wanted), (right, of_right)]

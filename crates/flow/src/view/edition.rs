@@ -45,10 +45,13 @@ impl App {
 
     /// Whether it sends the same for `relation` as `other` does, which has that relation.
     ///
-    /// An edition does not name the limits of a gate that stands on another. Rows and bounds are true
+    /// An edition does not name the limits of a gate that stands on another, nor whether only a maximum is sent. Rows and bounds are true
     /// under any limits, so a holder keeps them. But it needs more bounds once those limits change.
     pub fn publishes_alike(&self, other: &Self, relation: RelationId) -> bool {
-        let lookups = |app| digest(&Cut::of(app, relation).lookups);
+        let lookups = |app| {
+            let cut = Cut::of(app, relation);
+            digest(&(cut.lookups, cut.rankings))
+        };
         self.has_edition(other.edition(relation)) && lookups(self) == lookups(other)
     }
 
@@ -88,7 +91,11 @@ pub(crate) fn form(app: &App, relation: RelationId) -> u32 {
     let carriers = Vec::from_iter(carriers.iter().map(|plan| Origins::of(app, plan)));
     let (direct, others): (Vec<_>, Vec<_>) = lookups.into_iter().partition(|it| it.is_direct);
     let tallies = whole_tallies.into_keys().chain(others.iter().map(|lookup| lookup.tally));
-    digest(&(carriers, direct, BTreeSet::from_iter(tallies))) as u32
+    let form = digest(&(carriers, direct, BTreeSet::from_iter(tallies)));
+    // A game that cannot read these operators must not take their state for that of its own view.
+    let is_later =
+        matches!(&app[relation].definition, Definition::View(it) if it.has_top_or_left_join());
+    (if is_later { digest(&(form, "top or left join")) } else { form }) as u32
 }
 
 /// Gives `view` another edition if its holders are sent less of a tally than [`form`] says.
@@ -133,11 +140,15 @@ impl Origins {
             Plan::Map { columns, .. } => (below[0], all_of(columns)),
             Plan::Filter { condition, .. } => (digest(&("filter", below, of(condition))), columns),
             Plan::Product { .. } => (digest(&("product", below)), columns),
-            Plan::Join { on, condition, .. } => {
+            Plan::Join { on, condition, .. } | Plan::LeftJoin { on, condition, .. } => {
                 let (left, right) = columns.split_at(inputs[0].columns.len());
                 let on =
                     Vec::from_iter(on.iter().map(|(a, b)| (origin(a, left), origin(b, right))));
-                (digest(&("join", below, on, condition.as_ref().map(of))), columns)
+                let kind = if matches!(plan, Plan::Join { .. }) { "join" } else { "left join" };
+                (digest(&(kind, below, on, condition.as_ref().map(of))), columns)
+            }
+            Plan::Top { order, limit, .. } => {
+                (digest(&("top", below, &columns, order, limit)), columns)
             }
             Plan::Union { .. } => (digest(&("union", below)), paired()),
             Plan::Intersect { .. } => (digest(&("intersect", below, &columns)), paired()),

@@ -10,10 +10,12 @@ mod derivation;
 pub(crate) mod edition;
 pub(crate) mod factors;
 pub(crate) mod held;
+mod leaders;
 mod likeness;
 pub(crate) mod maintained;
 pub(crate) mod output;
 pub(crate) mod publication;
+mod scanned;
 mod shape;
 mod state;
 

@@ -18,8 +18,9 @@ use driftwood_lattice::{
 };
 
 use super::{
-    bounds::{Bounds, Outbox, send},
+    bounds::{Bounds, Outbox},
     cut::Cut,
+    scanned::ScannedTally,
 };
 use crate::{
     App, Catalog, Derivation, Expr, Key, Plan, Relation, RelationId, Row, SliceDelta, Slices,
@@ -36,12 +37,11 @@ pub(crate) struct Publication {
     carriers: Vec<NodeId>,
     slices: Option<Slices>,
     bounds: Vec<Bounds>,
-    /// Each with its [conditions](Cut::conditions_on).
-    whole_tallies: BTreeMap<RelationId, Option<Vec<Expr>>>,
+    whole_tallies: BTreeMap<RelationId, ScannedTally>,
     /// In a sliced view, the first key of each variable that has yet to be loaded.
     unloaded: BTreeMap<RelationId, Key>,
     delta: Delta,
-    /// The keys that have lost a derivation since [`Self::find_needed_bounds`], unless the view is sliced.
+    /// The keys that have lost a derivation or the lead since [`Self::find_needed_bounds`], unless the view is sliced.
     released: BTreeSet<(RelationId, Key)>,
     pub needed_bounds: Vec<((RelationId, Key), Level)>,
     /// Whether a join has been suspended since [`Self::take_interruption`].
@@ -98,14 +98,17 @@ impl Publication {
         let (slices, plans) = app.is_sliced(relation).then(|| Slices::new(app, &cut)).unzip();
         let plans = plans.as_ref().unwrap_or(&cut.carriers);
         // Keys that claims choose among are all in the delta, since each may be in some slice.
-        let conditions_on =
-            |tally| cut.conditions_on(tally).filter(|any| !any.iter().any(Expr::reads_claims));
+        let scanned = |&tally| {
+            let conditions =
+                cut.conditions_on(tally).filter(|any| !any.iter().any(Expr::reads_claims));
+            (tally, ScannedTally::new(conditions, cut.rankings.get(&tally)))
+        };
         Self {
             scans: cut.columns_read(app).into_iter().map(scan).collect(),
             carriers: plans.iter().map(|plan| compiler.derivations(plan)).collect(),
             slices,
             graph: compiler.finish(),
-            whole_tallies: cut.whole_tallies.keys().map(|&id| (id, conditions_on(id))).collect(),
+            whole_tallies: cut.whole_tallies.keys().map(scanned).collect(),
             bounds: cut.lookups.into_iter().map(|lookup| Bounds::new(lookup, tallies)).collect(),
             unloaded,
             delta: Delta::default(),
@@ -186,16 +189,27 @@ impl Publication {
             if self.is_ahead(rise.tally, &rise.key) {
                 continue;
             }
-            if let Some(slices) = self.slices.as_mut().filter(|_| rise.before == Level::default()) {
-                slices.key_written(rise.tally, &rise.key);
-            }
-            if self.whole_tallies.get(&rise.tally).is_some_and(|it| meets(it.as_deref(), &rise.key))
-            {
-                send(&mut self.delta.bounds, rise.tally, &rise.key, rise.after);
-            }
+            self.scan_rise(rise);
             self.bounds
                 .iter_mut()
                 .for_each(|bounds| bounds.level_rose(rise, tallies, &mut self.delta.bounds));
+        }
+    }
+
+    fn scan_rise(&mut self, rise: &Rise) {
+        let scanned = self.whole_tallies.get_mut(&rise.tally);
+        let Some(lead) = scanned.and_then(|it| it.rise(rise, &mut self.delta.bounds)) else {
+            return;
+        };
+        match &mut self.slices {
+            Some(slices) => {
+                let new = lead.is_new.then_some((&rise.key, Sign::Added));
+                let passed = lead.passed.as_ref().map(|key| (key, Sign::Removed));
+                new.into_iter()
+                    .chain(passed)
+                    .for_each(|(key, sign)| slices.apply_key(rise.tally, key, sign));
+            }
+            None => self.released.extend(lead.passed.map(|key| (rise.tally, key))),
         }
     }
 
@@ -244,7 +258,7 @@ impl Publication {
     pub fn find_needed_bounds(&mut self, tallies: &Tallies) {
         let released = take(&mut self.released);
         let is_scanned = |(tally, key): &(RelationId, Key)| {
-            self.whole_tallies.get(tally).is_some_and(|it| meets(it.as_deref(), key))
+            self.whole_tallies.get(tally).is_some_and(|it| it.has(key, tallies.level(*tally, key)))
         };
         let with_need = |(tally, key): (RelationId, Key)| {
             let level = tallies.level(tally, &key);
@@ -267,11 +281,11 @@ impl Publication {
     }
 
     fn load(&mut self, catalog: &Catalog, tallies: &mut Tallies) {
-        for (&tally, conditions) in &self.whole_tallies {
+        for (&tally, scanned) in &mut self.whole_tallies {
             tallies.follow(tally);
             let levels = tallies.get(tally).into_iter().flat_map(|all| all.levels_from(&[]));
-            for (key, level) in levels.filter(|(key, _)| meets(conditions.as_deref(), key)) {
-                send(&mut self.delta.bounds, tally, key, level);
+            for (key, level) in levels {
+                scanned.rise(&Rise::first(tally, key, level), &mut self.delta.bounds);
             }
         }
         let mut tables = Vec::from_iter(self.scans.keys().copied());
@@ -307,10 +321,6 @@ impl Publication {
             });
         self.was_interrupted |= interrupts;
     }
-}
-
-pub(super) fn meets(conditions: Option<&[Expr]>, key: &Key) -> bool {
-    conditions.is_none_or(|any| any.iter().any(|condition| condition.holds(key)))
 }
 
 impl Scan {

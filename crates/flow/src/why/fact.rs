@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use super::{Trail, search::Wanted};
-use crate::{App, Expr, Key, Plan, RelationId, Row, Value};
+use crate::{App, Expr, Key, Plan, RelationId, Row, Value, joins::scanned_names};
 
 /// How many of a group's members are shown, and how many rows that nearly are members.
 const MEMBERS_SHOWN: usize = 3;
@@ -53,6 +53,13 @@ pub(super) enum Fact<'a> {
         paths: Vec<Path<'a>>,
     },
     NoneGives(&'a Plan, Wanted),
+    /// The right side of a left join has no row for the left one, though these paths come near.
+    NoPartner(&'a Plan, Vec<Path<'a>>),
+    /// In an `ORDER BY`, counting from 1.
+    Place {
+        place: u64,
+        limit: u64,
+    },
     Sums {
         plan: &'a Plan,
         row: Row,
@@ -102,7 +109,8 @@ impl<'a> Path<'a> {
 impl Fact<'_> {
     fn holds(&self) -> bool {
         match self {
-            Self::Has(..) | Self::Reads(..) | Self::Sums { .. } => true,
+            Self::Has(..) | Self::Reads(..) | Self::Sums { .. } | Self::NoPartner(..) => true,
+            Self::Place { place, limit } => place <= limit,
             Self::Lacks(..) | Self::NoneGives(..) => false,
             Self::Test { condition, row, .. } => condition.holds(row),
             Self::ClaimTest { outcome, .. } => *outcome == Value::Bool(true),
@@ -111,7 +119,13 @@ impl Fact<'_> {
 
     fn reason(&self, app: &App, levels: usize) -> Reason {
         let paths = match self {
-            Self::Sums { paths, .. } | Self::ClaimTest { paths, .. } if levels > 0 => &paths[..],
+            Self::Sums { paths, .. }
+            | Self::ClaimTest { paths, .. }
+            | Self::NoPartner(_, paths)
+                if levels > 0 =>
+            {
+                &paths[..]
+            }
             _ => &[],
         };
         let some = |holds| paths.iter().filter(move |it| it.holds() == holds).take(MEMBERS_SHOWN);
@@ -151,6 +165,8 @@ impl Fact<'_> {
             Self::NoneGives(plan, wanted) => {
                 format!("no row gives {}", list(plan.column_names(app), pairs(wanted)))
             }
+            Self::NoPartner(right, _) => format!("no row of {} matches", scanned_names(app, right)),
+            Self::Place { place, limit } => format!("its place is {place}, and the limit {limit}"),
             Self::Sums { plan, row, members, .. } => {
                 let rows = if *members == 1 { "row gives" } else { "rows give" };
                 format!("{members} {rows} {}", list(plan.column_names(app), row.iter().enumerate()))

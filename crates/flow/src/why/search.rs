@@ -7,7 +7,8 @@ use std::{
 
 use super::fact::{Fact, Path};
 use crate::{
-    Aggregate, BinaryOp, Claims, Expr, Key, Plan, RelationId, Replica, Row, Value, operators::Fold,
+    Aggregate, BinaryOp, Claims, Expr, Key, Plan, RelationId, Replica, Row, SortKey, Value,
+    operators::Fold, plan::Ranked,
 };
 
 /// The rows that one question may look at: enough to scan a large table twice, in about 20 ms.
@@ -77,6 +78,11 @@ impl<'a> Search<'a> {
                 let conditions = condition.iter().flat_map(Expr::conjuncts).cloned();
                 self.test_each(paths, plan, conditions, true)
             }
+            Plan::LeftJoin { left, right, on, condition, whole_right } => {
+                let right = whole_right.as_ref().unwrap_or(right);
+                self.left_join(plan, [left, right], on, condition.as_ref(), wanted)
+            }
+            Plan::Top { input, order, limit } => self.top(input, order, *limit, wanted),
             Plan::Union { left, right } => {
                 [left, right].into_iter().flat_map(|side| self.paths(side, wanted)).collect()
             }
@@ -153,6 +159,65 @@ impl<'a> Search<'a> {
         let paths = self.continue_each(paths, second, partners, side_by_side);
         // That finds partners only by plain columns, and takes null for equal to null.
         self.test_each(paths, plan, on.iter().map(|pair| equality(pair, width)), false)
+    }
+
+    /// Each left path goes on through each of its partners, or else to nulls.
+    fn left_join(
+        &mut self,
+        plan: &'a Plan,
+        [left, right]: [&'a Plan; 2],
+        on: &'a [(Expr, Expr)],
+        condition: Option<&Expr>,
+        wanted: &Wanted,
+    ) -> Vec<Path<'a>> {
+        let (app, calendar) = (self.replica.app(), self.replica.calendar());
+        let (width, nulls) = (left.width(app), vec![Value::Null; right.width(app)]);
+        let mut all = Vec::new();
+        for path in self.paths(left, &passed_down(wanted, |at| (at < width).then_some(at))) {
+            let Some(row) = path.row.clone() else {
+                all.push(path);
+                continue;
+            };
+            let sought = on.iter().filter_map(|(key, sought)| {
+                Some((sought.as_column()?, key.on(calendar).eval(&row)))
+            });
+            let pairs = self.paths(right, &sought.collect()).into_iter();
+            let pairs = pairs.map(|end| end.map(|partner| Row::concat(&row, partner))).collect();
+            let pairs = self.test_each(pairs, plan, on.iter().map(|it| equality(it, width)), false);
+            let conditions = condition.into_iter().flat_map(Expr::conjuncts).cloned();
+            let mut pairs = self.test_each(pairs, plan, conditions, true);
+            if pairs.iter().any(Path::holds) {
+                pairs.retain(Path::holds);
+            } else if !self.is_spent() {
+                pairs = vec![Path::to(Row::concat(&row, &nulls), Fact::NoPartner(right, pairs))];
+            }
+            all.extend(
+                pairs.into_iter().map_while(|end| self.follow(&path, end, |_, it| it.clone())),
+            );
+        }
+        all
+    }
+
+    /// Notes the place that each wanted row has, or would have, among all the rows.
+    fn top(
+        &mut self,
+        input: &'a Plan,
+        order: &[SortKey],
+        limit: u64,
+        wanted: &Wanted,
+    ) -> Vec<Path<'a>> {
+        let mut paths = self.paths(input, wanted);
+        let all = self.paths(input, &Wanted::new()).into_iter().filter(Path::holds);
+        let all = BTreeSet::from_iter(all.flat_map(|it| it.row).map(|it| Ranked::new(order, it)));
+        let all = Vec::from_iter(all);
+        for path in &mut paths {
+            let Some(row) = path.row.clone().map(|row| Ranked::new(order, row)) else { continue };
+            let place = all.partition_point(|other| *other < row) as u64 + 1;
+            path.facts.push(Rc::new(Fact::Place { place, limit }));
+        }
+        // A place among only some of the rows would be false.
+        paths.retain(|_| !self.is_spent());
+        paths
     }
 
     /// Has each path note the `conditions` that it fails, and if it is `thorough`, the others too.

@@ -5,7 +5,7 @@
 
 use std::{ops::Range, panic, thread};
 
-use crate::oracle::{FIRST_LOGICAL_SEED, History, Reached, play, play_then_damage};
+use crate::oracle::{FIRST_LOGICAL_SEED, History, Reached, TOP_SEEDS, play, play_then_damage};
 
 type Play = fn(&History, &Reached) -> anyhow::Result<()>;
 
@@ -20,6 +20,11 @@ fn replicas_and_holders_of_any_graph_equal_a_naive_recomputation() {
 #[test]
 fn so_do_those_over_dates_times_exact_numbers_and_uuids() {
     play_on_every_core(play, FIRST_LOGICAL_SEED..FIRST_LOGICAL_SEED + 1_000);
+}
+
+#[test]
+fn so_do_those_with_tops_and_left_joins() {
+    play_on_every_core(play, TOP_SEEDS.start..TOP_SEEDS.start + 2_000);
 }
 
 #[test]

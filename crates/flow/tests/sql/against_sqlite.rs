@@ -44,6 +44,18 @@ fn random_ors_with_common_conditions_agree_with_sqlite() {
     assert!(with_rows > sizes.len() / 3, "too few of the views test anything");
 }
 
+#[test]
+fn random_views_with_limits_and_absence_agree_with_sqlite() {
+    let query = |queries: &mut Queries| {
+        queries.has_absence = true;
+        // Those that are too large are drawn again.
+        std::iter::repeat_with(|| queries.query()).find(|it| it.sql.len() < 1_500).unwrap()
+    };
+    let sizes: Vec<_> = (0..APPLICATIONS).flat_map(|seed| check_application(seed, query)).collect();
+    let with_rows = sizes.iter().filter(|rows| **rows > 0).count();
+    assert!(with_rows > sizes.len() / 3, "too few of the views test anything");
+}
+
 /// Returns how many rows each view had.
 fn check_application(seed: u64, query: fn(&mut Queries) -> Source) -> Vec<usize> {
     let mut rng = StdRng::seed_from_u64(seed);

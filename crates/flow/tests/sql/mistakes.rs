@@ -150,7 +150,8 @@ fn a_misused_aggregate_is_explained() {
         ("SELECT COUNT(*) AS n FROM ads GROUP BY «n»", "cannot be in GROUP BY", "subquery"),
         ("SELECT id FROM ads GROUP BY «2»", "no column number 2", "1 to 1"),
         ("SELECT «SUM(id * 0.5)» FROM ads", "order of its terms", "whole units"),
-        ("SELECT «AVG(id)» FROM ads", "AVG", "SUM(x)"),
+        ("SELECT «AVG(id * 0.5)» FROM ads", "order of its terms", "whole units"),
+        ("SELECT «POWER(id, 2)» FROM ads", "POWER", "multiply"),
         ("SELECT «MIN(id, 2)» FROM ads", "2 arguments", "LEAST"),
     ]);
 }
@@ -162,22 +163,26 @@ fn what_would_differ_between_replicas_is_refused() {
         ("SELECT «CURRENT_TIMESTAMP» FROM ads", "its own answer", "write the time into a table"),
         ("SELECT id FROM ads WHERE «random»() < 0.5", "its own answer", "store it"),
         ("SELECT id FROM ads\n«ORDER» BY id", "ORDER BY", "a view is a set"),
-        ("SELECT id FROM ads «LIMIT» 5", "LIMIT", "a view is a set"),
-        ("SELECT id FROM ads «OFFSET» 5", "OFFSET", "a view is a set"),
-        ("SELECT id FROM ads «FETCH» FIRST 5 ROWS ONLY", "FETCH", "a view is a set"),
-        ("SELECT «TOP» 5 id FROM ads", "TOP", "a view is a set"),
+        ("SELECT id FROM ads LIMIT «id»", "must be a constant", "LIMIT 10"),
+        ("SELECT DISTINCT id FROM ads ORDER BY «id + 1» LIMIT 1", "only selected", "select it"),
+        ("SELECT id FROM ads ORDER BY «2» LIMIT 1", "no column number 2", "1 to 1"),
+        ("SELECT id FROM ads «OFFSET» 5", "OFFSET", "one-off query"),
+        ("SELECT id FROM ads «FETCH» FIRST 5 ROWS ONLY", "FETCH", "LIMIT"),
+        ("SELECT «TOP» 5 id FROM ads", "TOP", "LIMIT"),
         ("SELECT «DISTINCT» ON (id) id FROM ads", "DISTINCT ON", "GROUP BY"),
     ]);
 }
 
 #[test]
 fn other_outer_joins_are_told_the_rule() {
-    let rule = "LEFT JOIN onto the whole key of a tally";
     check_views(&[
-        ("SELECT 1 FROM ads LEFT JOIN «contracts» USING (id)", "needs a tally", rule),
-        ("SELECT 1 FROM ads «RIGHT» JOIN impressions ON campaign = id", "RIGHT JOIN", rule),
-        ("SELECT 1 FROM ads «FULL» OUTER JOIN impressions ON campaign = id", "FULL JOIN", rule),
-        ("SELECT 1 FROM ads LEFT JOIN impressions ON «TRUE»", "key column `campaign`", rule),
+        ("SELECT 1 FROM ads «RIGHT» JOIN impressions ON campaign = id", "RIGHT JOIN", "swap"),
+        ("SELECT 1 FROM ads «FULL» OUTER JOIN impressions ON campaign = id", "FULL JOIN", "UNION"),
+        (
+            "SELECT 1 FROM ads LEFT JOIN impressions ON «TRUE»",
+            "key column `campaign`",
+            "a subquery",
+        ),
         (
             "SELECT 1 FROM ads LEFT JOIN impressions ON «campaign = id AND count < 5»",
             "only give",
@@ -194,12 +199,17 @@ fn other_outer_joins_are_told_the_rule() {
 fn nothing_unsupported_is_ignored() {
     check_views(&[
         ("SELECT id FROM ads\n«UNION» ALL\nSELECT id FROM contracts", "UNION ALL", "drop ALL"),
-        ("SELECT id FROM ads «EXCEPT» SELECT id FROM contracts", "EXCEPT", "IS NULL"),
+        ("SELECT id FROM ads «EXCEPT» ALL SELECT id FROM contracts", "EXCEPT ALL", "drop ALL"),
+        (
+            "SELECT id FROM ads WHERE id = 1 OR EXISTS («SELECT 1 FROM contracts»)",
+            "EXISTS",
+            "UNION",
+        ),
         ("«WITH» a AS (SELECT * FROM ads) SELECT * FROM a", "WITH", "view of its own"),
         ("SELECT «SUM(id)» OVER () FROM ads", "window", "GROUP BY"),
         ("SELECT id FROM ads «WINDOW» w AS ()", "WINDOW", "GROUP BY"),
         ("SELECT id FROM ads «QUALIFY» TRUE", "QUALIFY", "GROUP BY"),
-        ("SELECT «COUNT(id) FILTER (WHERE id > 1)» FROM ads", "FILTER", "CASE"),
+        ("SELECT «ABS(id) FILTER (WHERE id > 1)» FROM ads", "FILTER", "CASE"),
         ("SELECT «MAX(id ORDER BY id)» FROM ads", "form of call", "arguments"),
         ("SELECT id FROM ads WHERE id = («SELECT id FROM contracts»)", "subquery", "JOIN"),
         ("SELECT id FROM ads GROUP BY ROLLUP («id»)", "several ways", "a view for each"),

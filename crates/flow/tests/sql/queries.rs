@@ -30,6 +30,8 @@ pub struct Queries {
     pub has_claims: bool,
     /// Whether an integer may be [`DAY_NUMBER`].
     pub has_date: bool,
+    /// Whether it may have `LIMIT`, `EXCEPT`, `EXISTS`, `NOT IN`, `FILTER` and any `LEFT JOIN`.
+    pub has_absence: bool,
 }
 
 pub const DAY_NUMBER: &str = "(CURRENT_DATE - DATE '1970-01-01')";
@@ -51,6 +53,7 @@ impl Queries {
             aliases: 0,
             has_claims: false,
             has_date: false,
+            has_absence: false,
         }
     }
 
@@ -58,11 +61,14 @@ impl Queries {
         let types: Vec<_> = (0..self.rng.random_range(2..=4)).map(|_| self.pick(&TYPES)).collect();
         let columns: Vec<_> = (0..).map(|index| format!("c{index}")).zip(types.clone()).collect();
         let mut sql = self.select(&types);
-        let operator = self.pick(&["UNION", "UNION", "INTERSECT"]);
+        let operator = match self.has_absence && self.chance(0.5) {
+            true => "EXCEPT",
+            false => self.pick(&["UNION", "UNION", "INTERSECT"]),
+        };
         let first = sql.clone();
         while self.chance(0.2) {
             let mut other = self.select(&types);
-            if operator == "INTERSECT" && self.chance(0.7) {
+            if operator != "UNION" && self.chance(0.7) {
                 // Unrelated queries seldom share a row.
                 let condition = self.expr(Bool, &columns, 1);
                 other = format!(
@@ -70,6 +76,16 @@ impl Queries {
                 );
             }
             sql = format!("{sql} {operator} {other}");
+        }
+        if self.has_absence && self.chance(0.25) {
+            // SQLite has no rule for ties, and puts nulls first unless it is told.
+            let (first, way) = (
+                self.pick(&columns).0,
+                self.pick(&["ASC NULLS LAST", "DESC NULLS FIRST", "DESC NULLS LAST"]),
+            );
+            let ties =
+                String::from_iter(columns.iter().map(|(name, _)| format!(", {name} NULLS FIRST")));
+            sql += &format!(" ORDER BY {first} {way}{ties} LIMIT {}", self.pick(&[1, 2, 3, 5]));
         }
         Source { sql, columns }
     }
@@ -150,6 +166,10 @@ impl Queries {
             rest += if rest.is_empty() { " WHERE " } else { " AND " };
             rest += &self.claim_test(&columns, 2);
         }
+        while self.has_absence && self.chance(0.25) {
+            rest += if rest.is_empty() { " WHERE " } else { " AND " };
+            rest += &self.absence_test(&columns);
+        }
         let (mut items, mut visible) = (Vec::new(), columns.clone());
         if self.chance(0.35) {
             let keys: Vec<_> =
@@ -177,6 +197,39 @@ impl Queries {
             self.pick(&["", "", "DISTINCT "]),
             items.join(", ")
         )
+    }
+
+    fn absence_test(&mut self, outer: &Columns) -> String {
+        let inner = self.source();
+        if self.chance(0.4) {
+            let (sought, given) = (self.expr(Int, outer, 0), self.expr(Int, &inner.columns, 0));
+            let condition = self.side_condition(&inner.columns);
+            return format!(
+                "{sought} NOT IN (SELECT {given} FROM {} WHERE {condition})",
+                inner.sql
+            );
+        }
+        let (not, condition) =
+            (self.pick(&["NOT ", "NOT ", ""]), self.matching(outer, &inner.columns));
+        format!("{not}EXISTS (SELECT 1 FROM {} WHERE {condition})", inner.sql)
+    }
+
+    /// A condition on which rows of two sides meet.
+    fn matching(&mut self, left: &Columns, right: &Columns) -> String {
+        let key = format!("{} = {}", self.expr(Int, left, 0), self.expr(Int, right, 0));
+        match self.rng.random_range(0..8) {
+            0 => self.expr(Bool, &[left, right].concat(), 1),
+            1 => format!("{key} AND {}", self.expr(Bool, &[left, right].concat(), 1)),
+            2..5 => format!("{key} AND {}", self.side_condition(right)),
+            _ => key,
+        }
+    }
+
+    fn side_condition(&mut self, columns: &Columns) -> String {
+        match self.has_claims && self.chance(0.5) {
+            true => self.claim_test(columns, 0),
+            false => self.expr(Bool, columns, 1),
+        }
     }
 
     fn claim_test(&mut self, columns: &Columns, depth: usize) -> String {
@@ -224,7 +277,20 @@ impl Queries {
     fn sources(&mut self) -> (String, Vec<(String, Type)>) {
         let Source { mut sql, mut columns } = self.source();
         while self.chance(0.55) {
-            if self.chance(0.35) {
+            if self.has_absence && self.budget > 0 && self.chance(0.5) {
+                let mut right = self.source();
+                if let Some((tally @ ("hits" | "best" | "liked"), alias)) =
+                    right.sql.split_once(' ')
+                {
+                    right.sql = format!("(SELECT * FROM {tally}) {alias}");
+                }
+                sql += &format!(
+                    " LEFT JOIN {} ON {}",
+                    right.sql,
+                    self.matching(&columns, &right.columns)
+                );
+                columns.extend(right.columns);
+            } else if self.chance(0.35) {
                 sql += &self.left_join(&mut columns);
             } else if self.budget > 0 {
                 let right = self.source();
@@ -281,11 +347,15 @@ impl Queries {
     fn aggregate_of(&mut self, ty: Type, columns: &Columns) -> String {
         let (any, depth) = (self.pick(&TYPES), self.pick(&[0, 0, 1]));
         let distinct = self.pick(&["", "DISTINCT "]);
-        match (ty, self.rng.random_range(0..6)) {
+        let aggregate = match (ty, self.rng.random_range(0..6)) {
             (Int, 0 | 1) => "COUNT(*)".into(),
             (Int, 2 | 3) => format!("COUNT({distinct}{})", self.expr(any, columns, depth)),
             (Int, 4) => format!("SUM({distinct}{})", self.expr(Int, columns, depth)),
             _ => format!("{}({})", self.pick(&["MIN", "MAX"]), self.expr(ty, columns, depth)),
+        };
+        match self.has_absence && self.chance(0.2) {
+            true => format!("{aggregate} FILTER (WHERE {})", self.expr(Bool, columns, 1)),
+            false => aggregate,
         }
     }
 

@@ -77,7 +77,7 @@ fn a_form_that_cannot_be_sliced_says_what_to_write() {
         ),
         ("SELECT id FROM campaigns WHERE games = ANY($game)", "kind of ANY", "ANY(auth.jwt()->'"),
         (
-            "SELECT id FROM campaigns WHERE id NOT IN (SELECT campaign FROM targets WHERE game = $game)",
+            "SELECT id FROM campaigns WHERE cap = 1 OR id NOT IN (SELECT campaign FROM targets WHERE game = $game)",
             "inside NOT",
             "may see",
         ),

@@ -24,8 +24,17 @@ const ROUNDS: usize = 4;
 
 #[test]
 fn random_slices_agree_with_sqlite() {
+    check_applications(false);
+}
+
+#[test]
+fn so_do_those_with_limits_and_absence() {
+    check_applications(true);
+}
+
+fn check_applications(has_absence: bool) {
     let count = std::env::var("SLICE_SEEDS").map_or(APPLICATIONS, |it| it.parse().unwrap());
-    let sizes: Vec<_> = (0..count).flat_map(check_application).collect();
+    let sizes: Vec<_> = (0..count).flat_map(|seed| check_application(seed, has_absence)).collect();
     let with_rows = sizes.iter().filter(|rows| **rows > 0).count();
     println!("{} slices, {with_rows} with rows", sizes.len());
     assert!(sizes.len() as u64 > 20 * count, "too few of the views can be sliced");
@@ -33,9 +42,10 @@ fn random_slices_agree_with_sqlite() {
 }
 
 /// Returns how many rows each slice had.
-fn check_application(seed: u64) -> Vec<usize> {
+fn check_application(seed: u64, has_absence: bool) -> Vec<usize> {
     let variables = compile(SCHEMA);
     let mut queries = Queries::new(StdRng::seed_from_u64(seed), &variables);
+    queries.has_absence = has_absence;
     let (file, views) = random_views(&mut queries);
     let (app, rng) = (Arc::new(compile(&file)), &mut queries.rng);
     let data: Vec<_> = variables.relations().map(|(_, each)| random_rows(each, rng)).collect();

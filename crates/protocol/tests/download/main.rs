@@ -2,6 +2,7 @@
 
 mod behaviours;
 mod histories;
+mod leaders;
 mod network;
 mod packs;
 mod pinecrest;

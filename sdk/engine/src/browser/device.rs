@@ -90,6 +90,14 @@ impl Device {
                 let rows = read::select(core, &query.name, &key, after.as_deref(), query.limit())?;
                 Ok(Answer::rows(app, &query.name, &rows))
             }
+            Call::Select(select) => {
+                let query = self.app.query(&select.sql, &select.parameters()?, |_| true)?;
+                if select.is_threshold {
+                    query.check_as_threshold()?;
+                }
+                read::Answer::of(&query, read::gather(state.core().await?, &query)?)
+                    .map(Answer::selected)
+            }
             Call::Count(name) => {
                 Ok(Answer::plain(read::held(state.core().await?, &name, &[])?.len()))
             }

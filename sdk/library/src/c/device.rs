@@ -191,6 +191,39 @@ pub unsafe extern "C" fn driftwood_rows(
     })
 }
 
+/// Answers one `SELECT` from what the device holds. `$1` stands for the first of `parameters`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn driftwood_query(
+    device: Option<&Device>,
+    sql: *const c_char,
+    parameters: *const DriftwoodValue,
+    count: usize,
+    rows: Option<&mut MaybeUninit<DriftwoodRows>>,
+) -> DriftwoodResult {
+    call(|| unsafe {
+        given(rows)?.write(given(device)?.query(text(sql)?, &values(parameters, count)?)?.into());
+        Ok(())
+    })
+}
+
+/// A threshold read: the answer to a query once it has rows, or with none after the timeout. It fails
+/// unless such a query then has rows for good.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn driftwood_wait_for(
+    device: Option<&Device>,
+    sql: *const c_char,
+    parameters: *const DriftwoodValue,
+    count: usize,
+    timeout_ms: u32,
+    rows: Option<&mut MaybeUninit<DriftwoodRows>>,
+) -> DriftwoodResult {
+    call(|| unsafe {
+        let (place, parameters) = (given(rows)?, values(parameters, count)?);
+        place.write(given(device)?.wait_for(text(sql)?, &parameters, timeout_ms)?.into());
+        Ok(())
+    })
+}
+
 /// How many rows `name` has.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn driftwood_count(

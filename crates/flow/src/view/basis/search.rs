@@ -11,11 +11,11 @@ use super::{Excerpt, Preview, Previewed, Selection, Wanted, deciding_columns, ex
 use crate::{
     App, Claims, Derivation, Expr, Key, Plan, RelationId, Replica, Row, Value, ViewState,
     graph::{Batch, Sign, Tuple},
-    inputs::tallies::Tallies,
+    inputs::tallies::{Rise, Tallies},
     view::{
-        bounds::{Bounds, Outbox, send},
+        bounds::{Bounds, Outbox},
         cut::{ColumnsRead, Cut},
-        publication::meets,
+        scanned::ScannedTally,
     },
 };
 
@@ -155,7 +155,9 @@ impl Search<'_> {
                 let whole = |_, row: &Row| Some(Key::new(row.iter().cloned()));
                 self.pair(&sides, whole, |left, _| Some(left.clone()))?
             }
-            Plan::Fold { .. } | Plan::Lookup { .. } => unreachable!("no carrier has one"),
+            Plan::Fold { .. } | Plan::Lookup { .. } | Plan::Top { .. } | Plan::LeftJoin { .. } => {
+                unreachable!("no carrier has one")
+            }
         };
         // A key that is computed, or spans both sides of a join, could not be passed down whole.
         found.retain(|it| wanted.has(&it.row));
@@ -262,10 +264,12 @@ impl Search<'_> {
             let bind =
                 |any: Vec<Expr>| Vec::from_iter(any.iter().map(|it| it.with_claims(self.claims)));
             let conditions = conditions.map(bind);
+            let slice = ScannedTally::new(conditions, None);
+            let mut scanned = ScannedTally::new(None, cut.rankings.get(&id));
             for (key, level) in tally.into_iter().flat_map(|it| it.levels_from(&[])) {
                 self.spend(VISIT_BYTES)?;
-                if meets(conditions.as_deref(), key) {
-                    send(&mut outbox, id, key, level);
+                if slice.has(key, level) {
+                    scanned.rise(&Rise::first(id, key, level), &mut outbox);
                 }
             }
         }

@@ -262,7 +262,7 @@ fn source(app: &App, plan: &Plan, side: usize, column: usize) -> Option<usize> {
         Plan::Map { columns, .. } => columns[column].as_column(),
         Plan::Lookup { input, .. } => (column < input.width(app)).then_some(column),
         Plan::Fold { group, .. } => group.get(column).copied(),
-        Plan::Product { left, .. } => across(left, &[]),
+        Plan::Product { left, .. } | Plan::LeftJoin { left, .. } => across(left, &[]),
         Plan::Join { left, on, .. } => across(left, on),
         _ => Some(column),
     }

@@ -3,8 +3,11 @@
 //! Each variable is gone through in the order of its keys. Invariant: a change of a key that has been
 //! passed is taken in as usual, and any other is ignored, since it will be met later.
 
-use super::{Publication, meets, send};
-use crate::{Catalog, Key, RelationId, Value, inputs::tallies::Tallies};
+use super::Publication;
+use crate::{
+    Catalog, Key, RelationId, Value,
+    inputs::tallies::{Rise, Tallies},
+};
 
 impl Publication {
     pub fn is_loaded(&self) -> bool {
@@ -65,10 +68,7 @@ impl Publication {
         tallies.follow(tally);
         let mut levels = tallies.get(tally)?.levels_from(first);
         for (key, level) in levels.by_ref().take(keys_max) {
-            if meets(self.whole_tallies[&tally].as_deref(), key) {
-                send(&mut self.delta.bounds, tally, key, level);
-                self.slices_mut().key_written(tally, key);
-            }
+            self.scan_rise(&Rise::first(tally, key, level));
         }
         levels.next().map(|(key, _)| key.clone())
     }

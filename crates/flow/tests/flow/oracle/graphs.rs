@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use driftwood_flow::{Aggregate, App, BinaryOp, Expr, Function, Plan, RelationId, Type, UnaryOp};
+use driftwood_flow::{
+    Aggregate, App, BinaryOp, Expr, Function, Plan, RelationId, SortKey, Type, UnaryOp,
+};
 use rand::RngExt as _;
 
 use super::{dice::Dice, schema::View};
@@ -15,8 +17,8 @@ const COLUMNS_MAX: usize = 9;
 const ORDERINGS: [BinaryOp; 4] = [BinaryOp::Lt, BinaryOp::Le, BinaryOp::Gt, BinaryOp::Ge];
 
 /// The plans of some views over `variables`. Later ones often contain earlier ones.
-pub fn draw_views(dice: &mut Dice, variables: &App) -> Vec<View> {
-    let mut graph = Graph { dice, variables, nodes: Vec::new() };
+pub fn draw_views(dice: &mut Dice, variables: &App, has_tops: bool) -> Vec<View> {
+    let mut graph = Graph { dice, variables, nodes: Vec::new(), has_tops };
     let wanted = graph.dice.random_range(2..=8);
     while graph.nodes.len() < wanted {
         let node = graph.operator();
@@ -61,12 +63,14 @@ struct Graph<'a> {
     dice: &'a mut Dice,
     variables: &'a App,
     nodes: Vec<Node>,
+    /// Whether it may have tops and left joins too.
+    has_tops: bool,
 }
 
 impl Graph<'_> {
     fn operator(&mut self) -> Node {
         let input = self.input();
-        match self.dice.random_range(0..15) {
+        match self.dice.random_range(0..if self.has_tops { 30 } else { 15 }) {
             0 => {
                 let types = self.dice.several(1..=3, |dice| dice.one_of(&input.types));
                 self.shaped(input, &types)
@@ -90,6 +94,9 @@ impl Graph<'_> {
                 self.lookup(input, tally)
             }
             12 => self.join_by_filter(input),
+            15..19 => self.top(input),
+            19..23 => self.leaders(),
+            23..30 => self.left_join(input),
             _ => self.gate(input),
         }
     }
@@ -143,6 +150,55 @@ impl Graph<'_> {
         let condition = self.dice.random_bool(0.3).then(|| self.expr(Type::Bool, &types, 1));
         let plan = Plan::Join { left: left.plan, right: right.plan, on, condition };
         Node::new(plan, types, left.rows * right.rows)
+    }
+
+    fn left_join(&mut self, left: Node) -> Node {
+        let Node { plan, types, rows } = self.join(left);
+        let Plan::Join { left, right, on, condition } = Plan::clone(&plan) else { unreachable!() };
+        let joined = Node::new(
+            Plan::LeftJoin { left, right, on, condition, whole_right: None },
+            types,
+            rows,
+        );
+        let last = Expr::Column(joined.types.len() - 1);
+        match self.dice.random_range(0..4) {
+            0 => joined.filter(Expr::unary(UnaryOp::IsNull, last)),
+            1 => self.some_columns(joined),
+            _ => joined,
+        }
+    }
+
+    fn top(&mut self, input: Node) -> Node {
+        let order = self.dice.several(0..=2, |dice| SortKey {
+            column: dice.random_range(0..input.types.len()),
+            is_descending: dice.random_bool(0.6),
+            nulls_first: dice.random_bool(0.5),
+        });
+        let limit = self.dice.one_of(&[0, 1, 1, 2, 2, 2, 3]);
+        let top = Node::new(Plan::Top { input: input.plan, order, limit }, input.types, input.rows);
+        if self.dice.random_bool(0.3) { self.some_columns(top) } else { top }
+    }
+
+    /// The first rows of a tally, which are often, but not always, all that its holder needs.
+    fn leaders(&mut self) -> Node {
+        let tally = self.variable(true);
+        let types = self.variables[tally].columns.iter().map(|column| column.ty).collect();
+        let mut rows = Node::new(Plan::Scan(tally), types, 4);
+        if self.dice.random_bool(0.3) {
+            let condition = self.expr(Type::Bool, &rows.types, 1);
+            rows = rows.filter(condition);
+        }
+        if self.dice.random_bool(0.3) {
+            rows = self.some_columns(rows);
+        }
+        if self.dice.random_bool(0.7) {
+            return self.top(rows);
+        }
+        let last = rows.types.len() - 1;
+        let group = self.dice.several(0..=1, |dice| dice.random_range(0..=last));
+        let aggregates = vec![self.dice.one_of(&[Aggregate::Max(last), Aggregate::Min(last)])];
+        let types = group.iter().chain([&last]).map(|&at| rows.types[at]).collect();
+        Node::new(Plan::Fold { input: rows.plan, group, aggregates }, types, 4)
     }
 
     /// A join as `FROM a, b WHERE a.x = b.y` writes it, which only the optimiser makes one.

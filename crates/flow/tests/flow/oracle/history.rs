@@ -54,7 +54,7 @@ impl History {
     pub fn draw(seed: u64) -> Self {
         let mut dice = Dice::new(seed);
         let variables = schema::app(seed, &[], false);
-        let views = draw_views(&mut dice, &variables);
+        let views = draw_views(&mut dice, &variables, schema::TOP_SEEDS.contains(&seed));
         let mut history = Self { seed, optimised: seed % 2 == 1, views, events: Vec::new() };
         let used = history.variables();
 

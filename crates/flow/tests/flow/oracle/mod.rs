@@ -21,5 +21,5 @@ mod world;
 
 pub use history::History;
 pub use reached::Reached;
-pub use schema::FIRST_LOGICAL_SEED;
+pub use schema::{FIRST_LOGICAL_SEED, TOP_SEEDS};
 pub use world::{play, play_then_damage};

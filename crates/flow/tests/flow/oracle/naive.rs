@@ -38,6 +38,32 @@ impl Naive<'_> {
                 self.reached.note("a self-join has rows", left == right && !rows.is_empty());
                 ("a join has rows", rows)
             }
+            Plan::LeftJoin { left, right, on, condition, .. } => {
+                let mut rows = self.join(left, right, on);
+                rows.retain(|row| condition.as_ref().is_none_or(|it| self.holds(it, row)));
+                let (mut alone, nulls) = (self.rows(left), vec![Value::Null; self.width(right)]);
+                alone.retain(|row| !rows.iter().any(|pair| pair.starts_with(row)));
+                rows.extend(alone.iter().map(|row| [&row[..], &nulls].concat()));
+                self.reached.note(
+                    "a left join pads only some rows",
+                    rows.len() > alone.len() && !alone.is_empty(),
+                );
+                ("a left join has rows", rows)
+            }
+            Plan::Top { input, order, limit } => {
+                let mut rows = Vec::from_iter(self.rows(input));
+                // A stable sort by each key, the last first, leaves ties in the rows' own order.
+                for key in order.iter().rev() {
+                    let value = |row: &Vec<Value>| row[key.column].clone();
+                    match key.is_descending {
+                        true => rows.sort_by_key(|row| std::cmp::Reverse(value(row))),
+                        false => rows.sort_by_key(value),
+                    }
+                    rows.sort_by_key(|row| (value(row) == Value::Null) != key.nulls_first);
+                }
+                self.reached.note("a top leaves rows out", rows.len() as u64 > *limit);
+                ("a top has rows", rows.into_iter().take(*limit as usize).collect())
+            }
             Plan::Union { left, right } => {
                 let (left, right) = (self.rows(left), self.rows(right));
                 self.reached.note("a row is on both sides of a union", !left.is_disjoint(&right));
@@ -67,6 +93,18 @@ impl Naive<'_> {
         };
         self.reached.note(case, !rows.is_empty());
         rows
+    }
+
+    fn width(&self, plan: &Plan) -> usize {
+        let inputs = plan.inputs().into_iter().map(|input| self.width(input));
+        match plan {
+            Plan::Scan(variable) => self.app[*variable].columns.len(),
+            Plan::Map { columns, .. } => columns.len(),
+            Plan::Fold { group, aggregates, .. } => group.len() + aggregates.len(),
+            Plan::Lookup { input, .. } => self.width(input) + 1,
+            Plan::Union { left, .. } | Plan::Intersect { left, .. } => self.width(left),
+            _ => inputs.sum(),
+        }
     }
 
     fn join(&self, left: &Plan, right: &Plan, on: &[(Expr, Expr)]) -> RowSet {

@@ -1,6 +1,6 @@
 //! The variables of every random history: one of each kind.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use driftwood_flow::{App, AppError, Column, Concurrent, Draft, Merge, Plan, TallyKind, Type};
 
@@ -9,6 +9,9 @@ pub type View = (Arc<Plan>, usize);
 
 /// From this seed on, histories have dates, times, exact numbers and UUIDs.
 pub const FIRST_LOGICAL_SEED: u64 = 1_000_000_000;
+
+/// The histories of these seeds have tops and left joins.
+pub const TOP_SEEDS: Range<u64> = 900_000_000..FIRST_LOGICAL_SEED;
 
 /// The variables for this seed, followed by these views.
 pub fn app(seed: u64, views: &[View], optimised: bool) -> App {

@@ -70,6 +70,19 @@ class Device private constructor(private val native: NativeDevice) : AutoCloseab
     suspend fun rows(name: String, key: Any = emptyList<Any>(), after: Row? = null, limit: Int? = null): List<Row> =
         onDisk { rows(name, toKey(key), after?.values, limit?.toUInt()).toRows() }
 
+    /** Answers one `SELECT` from what the device holds. `$1` stands for the first of [parameters]. */
+    suspend fun query(sql: String, vararg parameters: Any?): List<Row> =
+        onDisk { query(sql, toKey(parameters.asList())).toRows() }
+
+    /** A threshold read: the rows of a query once it has any. It fails unless the query then has some for good. */
+    suspend fun waitFor(sql: String, vararg parameters: Any?): List<Row> {
+        while (true) {
+            // In short waits, between which it can be cancelled.
+            val rows = onDisk { waitFor(sql, toKey(parameters.asList()), 500u).toRows() }
+            if (rows.isNotEmpty()) return rows
+        }
+    }
+
     /** How many rows there are. */
     suspend fun count(name: String): ULong = onDisk { count(name) }
 

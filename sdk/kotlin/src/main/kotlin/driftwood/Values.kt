@@ -86,6 +86,7 @@ internal fun NativeValue.toPlain(): Any? =
 
 private fun toNative(value: Any?): NativeValue =
     when (value) {
+        null -> NativeValue.Null
         is Boolean -> NativeValue.Bool(value)
         is Int -> NativeValue.Integer(value.toLong())
         is Long -> NativeValue.Integer(value)
