@@ -5,6 +5,7 @@
 | Bug | Outcome | Test |
 |---|---|---|
 | A restore in place loses safe writes | Fixed | `phone-restored-in-place-loses-safe-writes`, `the_birthmark_outlasts_a_launch_but_not_a_boot_or_a_restore_in_place` |
+| A restored backup of `c662031f` loses its next writes | Fixed: a folder with no birthmark is taken for a copy, at one mark for each updated game that writes | `restored-backup-of-an-old-game-loses-later-writes` |
 | 66, an image of a disk | Fixed | The same unit test, with made-up boots. No real image was booted, and the code for Apple's systems and Windows has never run |
 | 67, a rollback that the phone cannot see | The loss is reported, and avoided if it syncs first | `forks.rs`: `an_image_is_not_told_safe…`, `an_image_that_syncs_before_it_writes_loses_nothing` |
 | 67, two rollbacks | Fixed | `an_image_is_not_told_safe_though_it_has_been_rebooted_or_restored_since_it_wrote` |

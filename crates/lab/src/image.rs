@@ -4,7 +4,7 @@
 
 use std::path::PathBuf;
 
-use driftwood_protocol::{Storage, device::Device};
+use driftwood_protocol::device::Device;
 use driftwood_store::Store;
 
 /// The copy, which no process may have open.
@@ -16,13 +16,13 @@ pub struct Options {
     witness_folder: PathBuf,
 }
 
-/// Has the folder forget its files' times.
+/// Has the folder take its files' present times for the original ones.
 pub fn run(options: &Options) -> anyhow::Result<()> {
     let witness_folder = options.witness_folder.clone();
     let mut store = Store::open(&options.folder, driftwood_store::Options { witness_folder })?;
     // A commit would have the witness vouch for a folder that it does not.
     if store.start().vouched {
-        store.delete(&Device::birthmark_key());
+        Device::note_birthmark(store.birthmark(), &mut store);
         store.commit()?;
     }
     Ok(())

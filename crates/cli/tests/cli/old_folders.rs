@@ -207,7 +207,8 @@ fn count_with_witnesses(version: impl Display) {
     assert_eq!(Vec::from_iter(counts), [105, 20, 7, 9]);
     site.kill(0);
     assert_everything_counts_once(&mut site);
-    assert_eq!(site.desk.json("device phone status")["writers"], 1);
+    // The phone's folder is a copy, and its release noted nothing by which to tell that.
+    assert_eq!(site.desk.json("device phone status")["writers"], 2);
 }
 
 #[test]

@@ -129,7 +129,7 @@ impl Device {
     }
 
     /// The same, for a folder with this `birthmark`. If it had another, it is a copy, and takes a fresh
-    /// writer whatever its witness says.
+    /// writer whatever its witness says. So does a folder of `c662031f`, which noted none and may be a copy too.
     pub fn open_folder(
         app: Arc<App>,
         identity: &Identity,
@@ -137,12 +137,12 @@ impl Device {
         birthmark: u64,
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
-        let (key, birthmark) = (Self::birthmark_key(), birthmark.to_le_bytes());
-        let is_the_same = disk.get(&key).map(|earlier| earlier == birthmark);
-        let vouched = start.vouched && is_the_same != Some(false);
+        let is_the_same =
+            disk.get(&birthmark_key()).is_some_and(|it| it == birthmark.to_le_bytes());
+        let vouched = start.vouched && is_the_same;
         let device = Self::open(app, identity, Start { vouched, ..start }, disk)?;
-        if is_the_same != Some(true) {
-            disk.put(&key, &birthmark);
+        if !is_the_same {
+            Self::note_birthmark(birthmark, disk);
         }
         Ok(device)
     }
@@ -160,9 +160,9 @@ impl Device {
     /// The first byte of the keys that hold the unfolded writes. Only those cannot be fetched again.
     pub const OUTBOX_SPACE: u8 = Space::Outbox as u8;
 
-    /// Where [`Self::open_folder`] notes the birthmark.
-    pub fn birthmark_key() -> Vec<u8> {
-        Space::Device.key(&[b"birthmark"])
+    /// Has [`Self::open_folder`] take a folder with this `birthmark` for the original.
+    pub fn note_birthmark(birthmark: u64, disk: &mut dyn Storage) {
+        disk.put(&birthmark_key(), &birthmark.to_le_bytes());
     }
 
     /// Makes all of `writes`, or none. Later ones see earlier ones. Those to local tallies get no id.
@@ -431,4 +431,8 @@ impl Device {
     pub(super) fn step(&mut self) {
         self.changes.extend(self.subscriptions.holder_mut().step().changes);
     }
+}
+
+fn birthmark_key() -> Vec<u8> {
+    Space::Device.key(&[b"birthmark"])
 }

@@ -12,7 +12,7 @@ use std::{
 
 use driftwood::{Config, Device, DeviceError, Error, Holdup, Stage, StoreError, Write, WriteId};
 use driftwood_flow::Claims;
-use driftwood_protocol::{Storage, device::Device as Core};
+use driftwood_protocol::device::Device as Core;
 use driftwood_store::Store;
 
 use super::world::{World, file};
@@ -181,7 +181,7 @@ impl Phone {
             if kind == Restore::Image {
                 let mut store = Store::open(&phone.folder, phone.config.store.clone()).unwrap();
                 if store.start().vouched {
-                    store.delete(&Core::birthmark_key());
+                    Core::note_birthmark(store.birthmark(), &mut store);
                     store.commit().unwrap();
                 }
             }
