@@ -52,4 +52,17 @@ An independent check found that the cure of 37 left two holes, and that 38 is no
 - **The first date is held against `founded` in `cluster.toml`,** or the date of the machine that runs `apply`. Certificates are no evidence, since they begin in 1970.
 - **A date in a peer's charter needs the edge's own clock, or a second peer.** Its own clock alone would cut off every edge with a slow one. Forged votes move nothing, since the counting edge needs its own measure. `a_stolen_edge_closes_no_day` was an expected failure.
 
-Forced, by that check: time that passes while no edge runs. Still open: one edge that restarts believes its clock up to the next day, though others ran and saw the step. If only credible dates were votes, it would take a majority of restarts.
+Forced, by that check: time that passes while no edge runs.
+
+## A restart under stepped clocks
+
+One edge that restarted believed its clock up to the next day, though the others had seen the step, and it counted their votes. A vote now says whether its edge has seen a step, and the edge stores that.
+Such a vote counts only at an edge with an operator's word. So a day closes early only if most edges were restarted between the step and their clocks' midnight.
+
+| Not chosen | Why |
+|---|---|
+| Vote only for measured dates | A pair with one edge away for a weekend would need an operator, and so would each edge where `apply` confirms at one. |
+| Keep the step in memory | To restart every edge, which is what an operator does about a wrong date, would close the day. |
+| One edge's step overrules those that have just started | One wrong clock would then hold up a new cluster's first midnight. |
+
+The cost: while most clocks are ahead, the one right clock no longer closes a day at midnight.

@@ -8,7 +8,7 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 | 3, 4, 11 to 14, 16, 17, 81, 82: sums, and the stall | 11, and 16 at its own load. The restated promises end 3, 4, 13, 14, 81 and 82 | 12; 17, which [now has a test](bugs/starved-edges.md) | [promises](fewer-promises-about-counts.md), [late edges](doing-less-when-late.md), [healings](what-a-healing-costs.md) |
 | 20 to 26: a write lacks its past | 20, for new files; 21 for a batch that the edge has taken | 22 to 26 were not begun | [files](bugs/files-and-copies.md) |
 | 27 to 35: SQL files | 27 to 32 | 33 to 35 | the same |
-| 36 to 47: clocks and connectors | 37, 38, 40, 41, 43 to 47; 36 and 42 are reported. What no edge can measure of 37 is forced | 37 after one restart | [connectors](connectors-that-guessed.md) |
+| 36 to 47: clocks and connectors | 37, 38, 40, 41, 43 to 47; 36 and 42 are reported. What no edge can measure of 37 is forced | | [connectors](connectors-that-guessed.md) |
 | 39, 48 to 56, 66, 67: phones | 48 to 54; 39 within a boot; 66 and 67 for copied files and booted images; 67 for unseen rollbacks, whose loss is forced; 20 and 74 for phones | 55, 56; 67 for a running clone | [phones](bugs/what-a-phone-keeps.md), [going back](bugs/phones-that-go-back.md) |
 | 57 to 64: order and tokens | 57 to 61, but for a stamp's own totals; 62, for a token's last 64 adds; a token after a restore with the witness | 58 for a stamp's own totals; 63, 64 | [ties](ties.md) |
 | 65, 68 to 74: copies and old machines | 65, 69 to 73; 68 by `rescue`; 74 | What old machines fold, if seals differ | [files](bugs/files-and-copies.md) |

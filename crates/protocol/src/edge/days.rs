@@ -6,7 +6,8 @@
 //! It is only a lower bound. So it overrules a device's clock only while a majority votes for that very date.
 //!
 //! Invariant: the charter's date is one that most clocks had reached within the same few seconds. Some edge has
-//! measured the time until then, or has an operator's word. No one edge's charter brings a date by itself.
+//! an operator's word for it, or else has measured the time until then, and none of that majority has seen its
+//! clock step there. No one edge's charter brings a date by itself.
 //! Cost: a few bits for each edge in each hello, and a pass over the totals once a day.
 
 use std::collections::BTreeMap;
@@ -15,7 +16,7 @@ use driftwood_flow::{Calendar, Date};
 use driftwood_wire::edge as proto;
 
 use super::{Edge, Millis, State};
-use crate::{Charter, EdgeId, Layout, Storage, wire::fields};
+use crate::{Charter, EdgeId, Layout, Storage, storage::Space, wire::fields};
 
 /// A vote that is not renewed lapses, so clocks that are wrong one after another never add up.
 const VOTE_LIFE_S: u8 = 20;
@@ -32,6 +33,8 @@ pub(super) struct Clocks {
     confirmed: Option<Date>,
     /// When the system began to run, by a reading of the clock that is believed.
     boot_s: Option<i64>,
+    /// Its clock was seen to step to a date that has not come. That is stored, since a start measures nothing.
+    has_stepped: bool,
     /// The dates that other edges' charters have had, with the digests of those.
     claims: BTreeMap<EdgeId, (Date, u64)>,
     votes: BTreeMap<EdgeId, Vote>,
@@ -40,6 +43,7 @@ pub(super) struct Clocks {
 #[derive(Clone, Copy)]
 struct Vote {
     date: Date,
+    has_stepped: bool,
     lapses_at: Millis,
 }
 
@@ -47,51 +51,83 @@ struct Vote {
 #[derive(Clone, Debug)]
 pub(super) struct DateVotes {
     date: Date,
+    has_stepped: bool,
     life_s: u8,
     /// A bit for each seat.
     seats: bytes::Bytes,
 }
 
-fields!(DateVotes => proto::DateVotes { date, life_s, seats });
+fields!(DateVotes => proto::DateVotes { date, has_stepped, life_s, seats });
+
+fn stepped_key() -> Vec<u8> {
+    Space::Edge.key(&[b"clock has stepped"])
+}
 
 impl Clocks {
+    pub fn open(disk: &mut dyn Storage) -> Self {
+        Self { has_stepped: disk.get(&stepped_key()).is_some(), ..Self::default() }
+    }
+
     /// What a hello says. Each hop costs a vote a second, so that it cannot circle for ever.
     pub fn report(&self, now: Millis) -> Vec<DateVotes> {
         let mut groups = BTreeMap::<_, Vec<u8>>::new();
         for (seat, vote) in &self.votes {
             let life_s = (vote.lapses_at.saturating_sub(now) / 1000).saturating_sub(1) as u8;
-            let (bits, seat) =
-                (groups.entry((vote.date, life_s)).or_default(), usize::from(seat.0));
+            let bits = groups.entry((vote.date, vote.has_stepped, life_s)).or_default();
+            let seat = usize::from(seat.0);
             bits.resize(seat / 8 + 1, 0);
             bits[seat / 8] |= 1 << (seat % 8);
         }
-        let groups = groups.into_iter().filter(|&((_, life_s), _)| life_s > 0);
+        let groups = groups.into_iter().filter(|&((.., life_s), _)| life_s > 0);
         groups
-            .map(|((date, life_s), bits)| DateVotes { date, life_s, seats: bits.into() })
+            .map(|((date, has_stepped, life_s), bits)| DateVotes {
+                date,
+                has_stepped,
+                life_s,
+                seats: bits.into(),
+            })
             .collect()
     }
 
     /// A hello may have waited long, on its link or in this edge. So its votes age from `sent_after`.
     pub fn on_hello(&mut self, heard: &[DateVotes], layout: &Layout, sent_after: Millis) {
-        for DateVotes { date, life_s, seats } in heard {
-            let lapses_at = sent_after + 1000 * Millis::from(VOTE_LIFE_S.min(*life_s));
+        for &DateVotes { date, has_stepped, life_s, ref seats } in heard {
+            let lapses_at = sent_after + 1000 * Millis::from(VOTE_LIFE_S.min(life_s));
             let has_voted = |&seat: &u16| {
                 seats.get(usize::from(seat / 8)).is_some_and(|it| it >> (seat % 8) & 1 == 1)
             };
             for seat in (0..layout.edge_count()).filter(has_voted).map(EdgeId) {
                 if self.votes.get(&seat).is_none_or(|known| known.lapses_at < lapses_at) {
-                    self.votes.insert(seat, Vote { date: *date, lapses_at });
+                    self.votes.insert(seat, Vote { date, has_stepped, lapses_at });
                 }
             }
+        }
+    }
+
+    /// Notes that its clock is past the measured date, or that its date has come after all.
+    fn note_step(&mut self, agreed: Option<Date>, disk: &mut dyn Storage) {
+        let is_ahead = self.own > self.credible.max(agreed);
+        // After a start it may have no clock yet, or no measure.
+        let has_stepped = match self.has_stepped {
+            true => is_ahead || self.own.is_none(),
+            false => is_ahead && self.boot_s.is_some(),
+        };
+        match (std::mem::replace(&mut self.has_stepped, has_stepped), has_stepped) {
+            (false, true) => disk.put(&stepped_key(), &[1]),
+            (true, false) => disk.delete(&stepped_key()),
+            _ => {}
         }
     }
 
     /// Renews its own vote. Returns the date that a majority has reached, if that is past the charter's.
     fn count(&mut self, me: EdgeId, charter: &Charter, now: Millis) -> Option<Date> {
         let lapses_at = now + 1000 * Millis::from(VOTE_LIFE_S);
-        self.votes.extend(self.own.map(|date| (me, Vote { date, lapses_at })));
+        let has_stepped = self.has_stepped;
+        self.votes.extend(self.own.map(|date| (me, Vote { date, has_stepped, lapses_at })));
         self.votes.retain(|_, vote| now < vote.lapses_at && Some(vote.date) >= charter.date);
-        let dates = charter.layout.edges().map(|edge| Some(self.votes.get(&edge)?.date));
+        let counts = |vote: &&Vote| !vote.has_stepped || Some(vote.date) <= self.confirmed;
+        let dates =
+            charter.layout.edges().map(|edge| Some(self.votes.get(&edge).filter(counts)?.date));
         let mut dates = Vec::from_iter(dates);
         // An edge that has not voted sorts first, so it counts against, whether it is in reach or not.
         dates.sort_unstable();
@@ -143,7 +179,8 @@ impl Edge {
         let known = self.charter().date.or(founded).map(Date::days);
         let (clocks, today) = (&mut self.clocks, unix_s.div_euclid(DAY_S));
         // The time for which no edge ran cannot be measured, so a start is believed as far as the next day.
-        let is_start = clocks.boot_s.is_none() && Some(today - 1) <= known;
+        let unmeasured_days = i64::from(!clocks.has_stepped);
+        let is_start = clocks.boot_s.is_none() && Some(today - unmeasured_days) <= known;
         if is_start || Some(today) <= clocks.confirmed.map(Date::days) {
             clocks.boot_s = Some(unix_s - uptime_s);
         }
@@ -151,6 +188,9 @@ impl Edge {
         clocks.boot_s.take_if(|_| {
             Some(today) < known && clocks.confirmed.is_none_or(|it| it.days() != today)
         });
+        // The agreed date has come, though an operator may have told only another edge so.
+        let least_boot_s = known.map(|it| it * DAY_S - STEP_S_MAX - uptime_s);
+        clocks.boot_s = clocks.boot_s.and(clocks.boot_s.max(least_boot_s));
         let measured_s = clocks.boot_s.map(|boot_s| unix_s.min(boot_s + uptime_s + STEP_S_MAX));
         let date = measured_s.and_then(|it| Date::from_days(it.div_euclid(DAY_S)));
         clocks.credible = clocks.credible.max(date);
@@ -184,6 +224,7 @@ impl Edge {
         if !self.replica().app().uses_days() && !self.state.edits.vocabulary.uses_days() {
             return;
         }
+        self.clocks.note_step(self.charter().date, disk);
         let date = self.clocks.count(self.identity.seat, &self.state.amendments.charter, now);
         self.state.is_date_confirmed = self.clocks.confirm(self.identity.seat, self.charter());
         let date = date.filter(|_| !self.identity.catching_up).max(self.clocks.borne_out());

@@ -227,7 +227,7 @@ impl Edge {
             links,
             neighbours,
             silences: Silences::default(),
-            clocks: days::Clocks::default(),
+            clocks: days::Clocks::open(disk),
             reports: Reports::default(),
             catch_up: CatchUp::default(),
             early: Early::default(),

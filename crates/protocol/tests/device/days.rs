@@ -322,12 +322,40 @@ fn clocks_that_jump_close_no_day_until_an_operator_confirms_the_date() {
 }
 
 #[test]
-#[should_panic(expected = "one restart has closed a day")]
-fn known_issue_one_restart_closes_a_day_under_clocks_that_have_stepped() {
+fn one_restart_closes_no_day_under_clocks_that_have_stepped() {
     let mut cluster = unattended(3);
     cluster.restart(1);
     tick(&mut cluster, 0..3, 36, 0);
     assert_eq!(agreed(&cluster), [0; 3], "one restart has closed a day");
+}
+
+#[test]
+fn edges_that_have_seen_their_clocks_step_remember_it_when_they_restart() {
+    for size in 1..=3 {
+        let mut cluster = unattended(size);
+        tick(&mut cluster, 0..size, 36, 0);
+        for seats in (0..size).map(|it| it..it + 1).chain(std::iter::once(0..size)) {
+            seats.for_each(|seat| cluster.restart(seat));
+            tick(&mut cluster, 0..size, 36, 0);
+            assert_eq!(agreed(&cluster), vec![0; size.into()], "restarts have closed a day");
+        }
+        // The clocks are put right, and midnight comes.
+        tick(&mut cluster, 0..size, 13, 1);
+        tick(&mut cluster, 0..size, 25, 13);
+        assert_eq!(agreed(&cluster), vec![1; size.into()]);
+    }
+}
+
+#[test]
+fn one_edge_with_an_operators_word_counts_clocks_that_have_stepped() {
+    let mut cluster = unattended(3);
+    tick(&mut cluster, 0..3, 72, 0);
+    cluster.try_ask(0, Request::ConfirmDate(date(3))).unwrap();
+    tick(&mut cluster, 0..3, 72, 0);
+    assert_eq!(agreed(&cluster), [3; 3]);
+    tick(&mut cluster, 0..3, 72, 0);
+    tick(&mut cluster, 0..3, 96, 24);
+    assert_eq!(agreed(&cluster), [4; 3], "the others need an operator each day");
 }
 
 #[test]
