@@ -18,7 +18,7 @@
 | A repeated `replace` keeps lost keys | Fixed while the wiped edge has its witness | `repeated-replace-keeps-a-lost-machines-keys` |
 | An edge's write to a set misses a batch that it carries | Fixed | `protocol/tests/device/sets.rs` |
 | A log's lost end passes for sound | Fixed for edges. Open for a phone whose power fails too | `lost-end-of-a-log-is-served-as-whole`, `store/tests/store/old_parts.rs` |
-| What old machines fold after a restore is lost | An operator can merge it, but for differing seals | `what-old-machines-fold-after-a-restore-is-lost` |
+| What old machines fold after a restore is lost | An operator can merge it | `what-old-machines-fold-after-a-restore-is-lost`, `old-machines-with-a-seal-cannot-be-merged`, `a_merge_keeps_a_book_that_survives_only_as_a_third_copy` |
 | Two restores are ordered by the clock | Fixed | `restores-that-share-no-file-are-ordered-by-the-clock`, `machine-of-an-unrelated-restore-stops-the-live-edges` |
 
 ## Blind writes to a set
@@ -91,6 +91,10 @@ An old book has all of the backup. So that book, and the logged batches that its
 
 The command checks that the chosen book and the batches cover every disk's marks before it writes anything. A log with holes, as after a wiped keeper or `finish-restore`, so gives a refusal and not a wrong count.
 The log is outside the book, so that a ledger which moves leaves it behind on the disk.
+
+It first refused a disk whose seals differed, and never chose a third copy. Neither limit was needed: every book has the totals of distinct updates within its marks. Seals now merge as in any charter.
+An unsealed book under a seal is what a keeper has when its living ledger is sealed, so the core gained no path. A keeper's unsealed book is still preferred, for its spool.
+What stays refused is a seal whose summary is older than the backup, once the sealed book has folded something that no log has: two books cannot say how much of their totals they share.
 
 ## An edge's write to a set
 

@@ -62,20 +62,30 @@ impl World {
         Ok(required)
     }
 
-    /// There is one of `snapshots` for each ledger.
+    /// There is one of `snapshots` for each ledger. Any further ones are stopped edges' disks, to be merged.
     pub fn restore_edge(&mut self, edge: EdgeId, snapshots: &mut [Disk]) -> Result<()> {
+        let mut books = Vec::from_iter(0..self.layout.ledgers().len());
         let first = self.layout.ledgers_of(edge).next().context("it keeps no ledger")?;
         let mut disk = snapshots[usize::from(first.0)].clone();
         let (mut salvage, mut scratch) = (Salvage::default(), MemoryStorage::default());
         snapshots.iter_mut().try_for_each(|snapshot| salvage.add(snapshot, &mut scratch))?;
         salvage.charter.restoration = 1;
-        for (ledger, snapshot) in self.layout.ledgers().zip(&*snapshots) {
-            salvage.count(ledger, self.mix.tuning, &mut snapshot.clone())?;
+        if snapshots.len() > books.len() {
+            for (number, snapshot) in snapshots.iter_mut().enumerate() {
+                salvage.add_history(number, snapshot)?;
+            }
+        }
+        for ledger in salvage.ledgers_with_history() {
+            books[usize::from(ledger.0)] =
+                salvage.choose_book(ledger).context("no book has all")?;
+        }
+        for (ledger, &book) in self.layout.ledgers().zip(&books) {
+            salvage.count(ledger, self.mix.tuning, &mut snapshots[book].clone())?;
         }
         salvage.prepare(&mut scratch, &mut disk);
         salvage.add_totals(edge, self.mix.tuning, &mut disk);
         for ledger in self.layout.ledgers_of(edge) {
-            copy_ledger(ledger, &mut snapshots[usize::from(ledger.0)], &mut disk);
+            copy_ledger(ledger, &mut snapshots[books[usize::from(ledger.0)]], &mut disk);
             salvage.add_batches(ledger, &mut disk);
         }
         self.record.is_restored = true;

@@ -40,11 +40,6 @@ pub fn data_folders(folder: &ClusterFolder, given: &[PathBuf]) -> Result<Vec<Pat
 /// those that no restore undoes. Its seats may be of another restore than those `so_far`.
 pub fn parts_to_take(data: &Path, own: Charter, so_far: &Charter) -> Result<Charter> {
     ensure!(
-        own.seals == so_far.seals,
-        "{} and the backup differ in their sealed ledgers, and cannot be merged",
-        data.display()
-    );
-    ensure!(
         so_far.versions.admits(&own.versions),
         "the SQL files of {} cannot stand beside the backup's; leave it out, and `rescue` it",
         data.display()
@@ -52,7 +47,8 @@ pub fn parts_to_take(data: &Path, own: Charter, so_far: &Charter) -> Result<Char
     let mut undone = &own.restores.undone | &own.restores.met;
     undone.insert(own.restoration);
     let restores = Restores { undone, ..Restores::default() };
-    Ok(Charter { versions: own.versions.clone(), date: own.date, restores, ..own.lasting() })
+    let (versions, seals) = (own.versions.clone(), own.seals.clone());
+    Ok(Charter { versions, seals, date: own.date, restores, ..own.lasting() })
 }
 
 /// Where the book of each ledger comes from. `sources` are as they were [numbered](Salvage::add_history).

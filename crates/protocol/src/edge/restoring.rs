@@ -138,6 +138,7 @@ impl Salvage {
     /// Gives a keeper of `ledger`, once that is copied, the batches that only other snapshots hold.
     /// A carrier's may be safe writes that never reached a keeper. Marks keep them from counting twice.
     pub fn add_batches(&self, ledger: LedgerId, disk: &mut dyn Storage) {
+        self.histories.install(ledger, disk);
         let batches = self.batches.values().filter(|batch| batch.id.ledger == ledger);
         batches.for_each(|batch| store_restored(batch, !self.tables.have_edits_of(batch), disk));
     }

@@ -214,3 +214,15 @@ fn an_edge_that_joins_a_pair_has_the_book_before_any_total() -> Result<()> {
     world.run_for(20_000)?;
     world.count_on_from_five()
 }
+
+#[test]
+fn a_merge_keeps_a_book_that_survives_only_as_a_third_copy() -> Result<()> {
+    let (mut world, routes) = folded_by_two(6, &[C])?;
+    // C has been cut off since before the add, so its disk is as good as a backup.
+    let mut disks = [C, D, C, D, EdgeId(4), EdgeId(5)].map(|it| world.node(it).disk.backup());
+    world.layout.edges().for_each(|edge| world.kill(edge));
+    world.network.mend(&routes);
+    world.layout.edges().try_for_each(|edge| world.restore_edge(edge, &mut disks))?;
+    world.run_for(20_000)?;
+    world.count_on_from_five()
+}

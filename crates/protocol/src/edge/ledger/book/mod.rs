@@ -142,14 +142,19 @@ impl Book {
         disk.get(&book_key(id, &[])).is_some()
     }
 
-    /// Whether the book on `disk`, if there is one, has its ledger's past for good.
-    pub fn has_stored_past(
-        id: LedgerId,
-        disk: &mut dyn Storage,
-    ) -> Result<Option<bool>, OpenError> {
-        let is_provisional = disk.get(&book_key(id, PROVISIONAL)).is_some();
+    /// `None` if `disk` has no book of this ledger.
+    pub fn stored_past(id: LedgerId, disk: &mut dyn Storage) -> Result<Option<Past>, OpenError> {
         let book: Option<StoredBook> = stored::load(&book_key(id, &[]), "ledger", disk)?;
-        Ok(book.map(|it| matches!(it.state.past, Past::Known | Past::Sealed) && !is_provisional))
+        Ok(book.map(|it| it.state.past))
+    }
+
+    /// Has the keeper that opens the book on `disk` take it for all that its ledger has folded.
+    pub fn store_past_as_found(id: LedgerId, disk: &mut dyn Storage) {
+        let book: Option<StoredBook> = stored::read(&book_key(id, &[]), "ledger", disk);
+        if let Some(mut book) = book.filter(|it| it.state.past != Past::Sealed) {
+            book.state.past = Past::Known;
+            disk.put(&book_key(id, &[]), &stored::encode(&book));
+        }
     }
 
     /// Reads the folded part. [`Self::recount`] must follow.

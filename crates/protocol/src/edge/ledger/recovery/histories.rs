@@ -3,15 +3,20 @@
 //! One disk's book is taken whole, and the rest is counted again from batches, so marks keep anything from
 //! doubling. Invariant: a book is chosen only if it and those batches have every stamp that any disk has folded.
 //!
+//! Any book will do, since each has the totals of distinct updates within its marks: a sealed one, or a third copy.
+//!
 //! Cost: memory for every disk's marks, and for one copy of each logged batch.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::{restore_log, retained_log::FoldedLog};
 use crate::{
     LedgerId, Mark, OpenError, Span, Storage, WriterId,
     batch::{Batch, BatchId},
-    edge::ledger::{Book, Marks},
+    edge::ledger::{Book, Marks, Past},
 };
 
 /// What some stopped disks have folded.
@@ -24,8 +29,7 @@ pub(in crate::edge) struct Histories {
 struct Folded {
     disk: usize,
     marks: Marks,
-    /// Keepers can start on it, and know that it has the ledger's past.
-    may_be_chosen: bool,
+    past: Past,
 }
 
 /// The book from which a ledger goes on.
@@ -46,17 +50,13 @@ impl Histories {
         let mut keep = |batch: Batch| _ = self.logged.insert(batch.id, batch);
         restore_log::each(disk, &mut keep);
         for ledger in ledgers {
-            let Some(has_past) = Book::has_stored_past(ledger, disk)? else { continue };
+            let Some(past) = Book::stored_past(ledger, disk)? else { continue };
             for log in [FoldedLog::Retained(ledger), FoldedLog::Recovery(ledger)] {
                 log.each(disk, |batch, _| keep(batch));
             }
             let marks = Marks::load(ledger, disk)?;
-            let may_be_chosen = has_past || marks.is_empty();
-            self.books.entry(ledger).or_default().push(Folded {
-                disk: number,
-                marks,
-                may_be_chosen,
-            });
+            let marks = if past == Past::Sealed { without_seals_own(&marks) } else { marks };
+            self.books.entry(ledger).or_default().push(Folded { disk: number, marks, past });
         }
         Ok(())
     }
@@ -65,6 +65,13 @@ impl Histories {
     pub fn ledgers(&self) -> impl Iterator<Item = LedgerId> {
         let is_used = |books: &[Folded]| books.iter().any(|it| !it.marks.is_empty());
         self.books.iter().filter(move |(_, books)| is_used(books)).map(|(&ledger, _)| ledger)
+    }
+
+    /// Makes the [chosen](Self::choose) book of `ledger`, which has been copied to `disk`, fit for a keeper.
+    pub fn install(&self, ledger: LedgerId, disk: &mut dyn Storage) {
+        if self.ledgers().any(|it| it == ledger) {
+            Book::store_past_as_found(ledger, disk);
+        }
     }
 
     /// The fullest book of `ledger` that the logs and the `pending` batches can complete, if there is one.
@@ -82,9 +89,11 @@ impl Histories {
                 in_batches.lacking(writer, &lacked).is_empty()
             })
         };
-        let mut candidates = Vec::from_iter(books.iter().filter(|it| it.may_be_chosen));
+        let mut candidates = Vec::from_iter(books);
+        // Beside a sealed book or a third copy, the spool may lack entries.
         candidates.sort_by_cached_key(|it| {
-            Reverse(it.marks.iter().map(|(_, span)| u128::from(span.run().len())).sum::<u128>())
+            let updates = it.marks.iter().map(|(_, span)| u128::from(span.run().len()));
+            (it.past != Past::Known, Reverse(updates.sum::<u128>()))
         });
         let chosen = candidates.into_iter().find(is_complete)?;
         let is_lacked =
@@ -94,6 +103,13 @@ impl Histories {
             lacked: self.logged.values().filter(is_lacked).cloned().collect(),
         })
     }
+}
+
+/// The marks of a sealed book, but for those which say what its summary had. They stand for no update.
+fn without_seals_own(marks: &Marks) -> Marks {
+    let own = marks.iter().map(|(writer, _)| writer.of_summary()).chain([WriterId::of_seal()]);
+    let own = BTreeSet::from_iter(own);
+    marks.iter().filter(|(writer, _)| !own.contains(writer)).collect()
 }
 
 /// The stamps of a batch. Whether marks cover them does not depend on hashes.
@@ -119,7 +135,7 @@ mod tests {
         let folded = |(disk, ids): (usize, &&[BatchId])| Folded {
             disk,
             marks: ids.iter().copied().map(span).collect(),
-            may_be_chosen: true,
+            past: Past::Known,
         };
         let histories = Histories {
             books: [(LEDGER, books.iter().enumerate().map(folded).collect())].into(),
