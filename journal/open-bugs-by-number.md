@@ -12,7 +12,7 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 | 39, 48 to 56, 66, 67: phones | 48 to 54; 39 within a boot; 66 and 67 for copied files and booted images; 67 for unseen rollbacks, whose loss is forced; 20 and 74 for phones | 55, 56; 67 for a running clone | [phones](bugs/what-a-phone-keeps.md), [going back](bugs/phones-that-go-back.md) |
 | 57 to 64: order and tokens | 57 to 61, but for a stamp's own totals; 62, for a token's last 64 adds; a token after a restore with the witness | 58 for a stamp's own totals; 63, 64 | [ties](ties.md) |
 | 65, 68 to 74: copies and old machines | 65, 69 to 73; 68 by `rescue`; 74 | | [files](bugs/files-and-copies.md) |
-| 75 to 80, 83: pacts and seals | 75 to 78, 83 | 79 within the retained log, and 80, which a check found not forced | [third copy](bugs/gaps-of-the-third-copy.md) |
+| 75 to 80, 83: pacts and seals | 75 to 78, 83; 80 without a pact, and for a refused write | 79 and 80 once a pact folds. We argue that those are forced, which needs a check | [third copy](bugs/gaps-of-the-third-copy.md) |
 | 84 to 94: old programs | 93. The rest end with [the oldest release](oldest-release.md) | | |
 | The 18 cases, and the console's four wrong answers | All | | also [admission](admission-and-large-jobs.md) |
 
@@ -68,7 +68,6 @@ None of these has passed CI.
 | Branch | What | State |
 |---|---|---|
 | `rows` | Devices insert, update and delete rows, from the command line and Rust, under policies | Its own tests pass, and 480 simulated histories. No SDK, export or days, and no benchmark |
-| `twins` | 79 within the retained log, and 80 with fewer than three disks ever lost | Its last edits were never compiled. Its guards against doubling are not shown to work, and reading finds one doubling |
 | `keeper` | Two old keepers after `stop-waiting`, and held uploads of a revoked phone | Its scripts pass in the simulator. No case has been played, and the parts outside `protocol` were never compiled |
 | `current` | 17: a peer's questions named ever newer edits, so each answer came too early. The worst wait fell from 97 s to 19. Also the mends of tests that are owed above, and part of 58 | 17 passes in the simulator. The part of 58 has never been compiled |
 | `order` | The two cases of order: a heard total met a token without its batch, and tokens were joined only for a safe reply | Never compiled |

@@ -28,7 +28,7 @@ It does not wait for its refill to end: that needs the keepers to fold their bac
 
 An edge that is catching up, and is sent whole tables and several pages of carried batches, gets the rows before the book, with the adds of only the newest edits. It has then lost its own disk, so the pair's would be the second and third.
 
-Two bugs of clones stay, each now with a test that is expected to fail. Both need a running clone or a hostile phone.
+Two bugs of clones stay, each now with a test that is expected to fail. Both need a running clone or a hostile phone, and [now a pact](#twins-of-a-lost-keeper).
 
 - **A twin at a keeper that a pact has left out counts in part.** The pair has folded those stamps, and cannot tell the twin from a resend.
 - **A twin whose keeper is lost hides later adds.** Its stand-ins have the batch, but its mates have folded those stamps.
@@ -65,3 +65,24 @@ If the left-out keeper also loses its disk, its stand-ins are in its place. The 
 | A strong hash in the mark | It also covers the writer's later writes, whose bodies are gone, so no body can be checked against it. |
 
 A wrong guess: the first pair tried had one twin, which the pair had either folded or not. That forces nothing, since to drop the twin is right in both. It takes a total that proves some twin, and does not say which.
+
+## Twins of a lost keeper
+
+Both known tests set the pact's threshold to 0. With the default, one lost disk hid counts all the same, and with no pact: the successor hears its mates first, so it took their twin for the first, and let them fold it.
+The stand-in's twin came a moment later, and was dropped (`a_twin_whose_keeper_is_lost_counts_whole`).
+
+A keeper on a disk in doubt now folds nothing, and gives no evidence, until it has the batches of every member of its quorum that is in reach. It then admits all that other edges have brought.
+Twins are counted as before, by comparing bodies under unfolded stamps, so there is no new way to count, and none to double. The table above rejected the wait, since a dead edge would stop the folding. But it need not wait for one that is silent.
+
+**What is left is folding that goes on while every holder of a twin is out of reach,** in a pact or beside silent stand-ins. We hold that to be forced, and it has had no independent check.
+
+1. A side with one keeper counts phones' adds, and shows them. No read may go back, and nothing may double.
+2. The others cannot tell that side from a dead one. With a bounded disk they must at some time forget the bodies of their writes.
+3. From then on, [two histories](#two-histories-that-no-keeper-can-tell-apart) leave the same bytes, and no count of whole writes is right in both. That argument needs no weak hash: with more histories than the keepers have bits, two collide.
+
+So every design has a window within which twins count whole. Ours is the pact's threshold.
+
+| Not built | Why |
+|---|---|
+| Compare with the retained log | It widens the window from 4 MB to 20, as the threshold could. And the log is no account of what was counted: it has twins that were dropped, it may end within a group of twins, and a comparison may have raised the totals since. Each of those doubles a write. |
+| Raise the book to a total that outlasts a roll call, while fewer than three disks have been lost | Adds from before the roll call's end stay hidden, so no final count is more exact. And a loss that is miscounted would double, where it now hides. |

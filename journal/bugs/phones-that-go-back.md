@@ -83,7 +83,11 @@ A note goes with it, so a backup is told "in doubt" and not "safe". A note reach
 
 A refusal is now final on the phone. It used to ask at each sync whether a refused run had been counted after all, which a withdrawal would look like. Refused writes also no longer leave gaps in the marks.
 A discarded *waiting* write is not withdrawn: some edge may well have taken it, and keepers would race.
-If a copy does deliver the write at one keeper as another takes the withdrawal, the two are no twins, since a filler has no digest. The note has the keepers compare, and take the greater totals. Should that keeper's disk be lost first, its total can hide as many later adds.
+If a copy does deliver the write at one keeper as another takes the withdrawal, the two are twins, and all three keepers count the write.
+They once were not, since a filler has no digest, and the keepers only compared their totals afterwards. With that keeper's disk lost first, 100 hid a later 7 (`a_refused_write_that_a_copy_has_delivered_hides_no_later_add`).
+To give the filler a digest would have been shorter. But by reading, an edge of `c662031f` would then look for writes in its empty body.
+
+**Wrong guess.** The first script passed with the bug in. Its later add went over HTTP, and an edge shows such an add on top of any total.
 
 ## The model test
 

@@ -238,6 +238,11 @@ impl CatchUp {
         members.filter(is_unheard).chain(siblings.filter_map(|sibling| sibling.contact)).collect()
     }
 
+    /// Whether those have all answered, and the others have had their time to come into reach.
+    pub fn has_all_in_reach(&self, neighbours: &Neighbours, io: &Io) -> bool {
+        self.rounds >= PATIENCE_ROUNDS && self.unheard(neighbours, io).is_empty()
+    }
+
     /// What `mate` was last told by this edge's predecessor, or `None` if it has not answered.
     pub fn absences_at(&self, mate: EdgeId) -> Option<Option<&Absences>> {
         self.answered(mate).map(|it| it.absences.as_ref())
@@ -312,13 +317,12 @@ impl CatchUp {
         io: &Io,
     ) -> bool {
         let has_all = neighbours.members.iter().all(|&member| self.answered(member).is_some());
-        let has_enough = self.rounds >= PATIENCE_ROUNDS && self.unheard(neighbours, io).is_empty();
         // A new edge that hears only wiped ones may have been started late, in a cluster with data.
         let Credit { hops, is_founding } = self.credit(identity, neighbours, ledgers);
         let is_grounded =
             hops >= neighbours.hops || is_founding && self.credits().any(|it| it.is_founding);
         !neighbours.members.is_empty()
-            && (has_all || has_enough)
+            && (has_all || self.has_all_in_reach(neighbours, io))
             && is_grounded
             && self.waits_for(neighbours, ledgers).is_empty()
     }

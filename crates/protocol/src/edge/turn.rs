@@ -225,6 +225,9 @@ impl Edge {
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let State { ledgers, tree, edits, roll_call, .. } = &mut self.state;
         ledgers.poll(catching_up, tree, io);
+        if !catching_up || self.catch_up.has_all_in_reach(&self.neighbours, io) {
+            ledgers.note_gathered(tree, io);
+        }
         if fetches {
             edits.fetch(io);
             self.put_off.ask(&mut self.catch_up, io);

@@ -38,6 +38,7 @@ mod sync_loop;
 mod tables;
 mod third_copies;
 mod tokens;
+mod twins;
 mod uncovered;
 mod uneven_splits;
 mod waits;

@@ -164,6 +164,7 @@ impl Ledgers {
                 book.apply(Event::MateInDoubt(None));
             } else {
                 book.apply(Event::Reseated);
+                book.must_readmit = true;
                 book.await_mates();
                 book.checkpoint(&mut tree.cells, io.disk);
             }
@@ -514,6 +515,19 @@ impl Ledgers {
     ) {
         if let Some(book) = self.books.get_mut(&ledger).filter(|book| book.mates.contains(&mate)) {
             book.on_pact_message(mate, message, &mut tree.cells, io);
+        }
+    }
+
+    /// The edge has the batches that its quorum carries, as far as that is in reach.
+    pub fn note_gathered(&mut self, tree: &mut Tree, io: &mut Io) {
+        let due = self.books.values_mut().filter(|it| it.must_readmit && !it.is_in_doubt());
+        let due = due.map(|book| {
+            book.must_readmit = false;
+            book.id
+        });
+        for ledger in Vec::from_iter(due) {
+            self.readmit(ledger, tree, io);
+            self.fold_all(ledger, tree, io);
         }
     }
 

@@ -70,6 +70,8 @@ pub(super) struct Book {
     pub keeper: Keeper,
     /// How much of what it folds while a mate is behind it keeps as batches too.
     pub retained_bytes: usize,
+    /// It has yet to [readmit](super::Ledgers::readmit) what a lost disk may have admitted.
+    pub must_readmit: bool,
     pub talks: Talks,
     pub third_copy: ThirdCopy,
     pub recovery_log: Option<RecoveryLog>,
@@ -461,7 +463,7 @@ impl Book {
         cells: &mut Cells,
         io: &mut Io,
     ) -> Vec<BatchId> {
-        let may_fold = self.has_past() && self.is_settled();
+        let may_fold = self.has_past() && self.is_settled() && !self.must_readmit;
         if !may_fold || pending.get(id).is_none() {
             return Vec::new();
         }

@@ -84,6 +84,8 @@ pub(in crate::edge::ledger) struct Held {
     pub is_probe: bool,
     /// Whether it encloses edits of tables.
     pub has_edits: bool,
+    /// As [`Batch::is_note`].
+    pub is_note: bool,
     weight_bytes: usize,
 }
 
@@ -218,6 +220,7 @@ impl PendingLog {
             arrival,
             admitted,
             has_edits,
+            is_note: batch.is_note(),
             weight_bytes,
             ..Held::default()
         };

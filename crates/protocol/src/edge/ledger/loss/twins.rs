@@ -4,6 +4,8 @@
 //! *admits* from a client only stamps that it has not counted. But each keeper may have admitted, and shown,
 //! another twin. So keepers tell each other what they have admitted of each batch, and all count every
 //! admitted write once. A twin that comes after all three have its stamps is admitted by none.
+//! The withdrawal of a refused write is a twin that adds nothing. A keeper that may have lost its record of what
+//! it had admitted [admits all that it gathers](Ledgers::readmit), before it lets anything be folded.
 //!
 //! Invariant: a keeper folds a batch only once each mate holds that very body, has admitted as much of it,
 //! and has admitted nothing else under its stamps that this keeper has not. Twins fold together.
@@ -12,7 +14,7 @@
 //! Cost: a hash of each device's batch. Writes are compared only where admitted batches overlap.
 
 use crate::{
-    EdgeId, Run, Storage, Update, Updates,
+    EdgeId, LedgerId, Run, Storage, Update, Updates,
     batch::{Batch, BatchId},
     edge::{
         Io,
@@ -77,7 +79,8 @@ impl Book {
         let body = Body::new(id, updates.clone());
         let (mut twins, own) = (body.writes(&unfolded), body.writes(&own));
         twins.retain(|write| own.binary_search(write).is_err());
-        for (other, held) in pending.overlapping(id).filter(|it| !it.1.counted.is_empty()) {
+        let others = pending.overlapping(id).filter(|it| !it.1.counted.is_empty() && !it.1.is_note);
+        for (other, held) in others {
             if other.digest.is_none() {
                 // It is from before storage version 7, and does not say where its writes end.
                 twins.retain(|&write| !held.counted.overlaps(write));
@@ -95,10 +98,15 @@ impl Book {
 }
 
 impl PendingLog {
+    /// An edge's own batch has none. That is known only of one that is held.
+    fn may_have_twins(&self, id: BatchId) -> bool {
+        id.digest.is_some() || self.get(id).is_none_or(|held| held.is_note)
+    }
+
     /// A batch, and all that must be folded with it: a twin under folded stamps would no longer count.
     pub fn with_twins(&self, id: BatchId) -> Vec<BatchId> {
         let (mut group, mut done) = (vec![id], 0);
-        while let Some(&member) = group.get(done).filter(|it| it.digest.is_some()) {
+        while let Some(&member) = group.get(done).filter(|&&it| self.may_have_twins(it)) {
             let counted = self.get(member).into_iter().flat_map(|held| held.counted.iter());
             for run in counted {
                 let twins = self.overlapping(member).filter(|it| it.1.counted.overlaps(run));
@@ -134,11 +142,11 @@ impl Ledgers {
         id: BatchId,
         is_evidence: bool,
     ) -> Admissions {
-        if !self.tells_admissions(asker, id) {
+        if !self.mates_for(id).contains(&asker) || !self.pending.may_have_twins(id) {
             return Admissions::default();
         }
-        let others = self.pending.overlapping(id).take_while(|_| is_evidence);
-        let others = others.filter(|it| it.1.admitted.overlaps(id.run()));
+        let others = is_evidence.then(|| self.pending.overlapping(id)).into_iter().flatten();
+        let others = others.filter(|it| it.0.digest.is_some() && it.1.admitted.overlaps(id.run()));
         Admissions {
             of_batch: self.pending.get(id).map(|held| held.admitted.clone()).unwrap_or_default(),
             of_others: others.map(|(id, held)| (id, held.admitted.clone())).collect(),
@@ -174,8 +182,27 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) -> bool {
-        let is_told = self.tells_admissions(mate, id);
-        let Some(book) = self.books.get_mut(&id.ledger).filter(|_| is_told) else { return true };
+        !self.tells_admissions(mate, id) || self.admit_copied(id, runs, tree, io)
+    }
+
+    /// Admits every batch of `ledger` that another edge has brought. A lost disk may have admitted and
+    /// shown any of them, with only stand-ins for its other copies.
+    ///
+    /// The keeper must have covered its mates, and given them no evidence since. All three then count the same.
+    pub(in crate::edge::ledger) fn readmit(
+        &mut self,
+        ledger: LedgerId,
+        tree: &mut Tree,
+        io: &mut Io,
+    ) {
+        let is_brought = |id: &BatchId| id.digest.is_some() && !self.pending.is_lone(*id);
+        for id in Vec::from_iter(self.pending.of_ledger(ledger).filter(is_brought)) {
+            self.admit_copied(id, &id.run().into(), tree, io);
+        }
+    }
+
+    fn admit_copied(&mut self, id: BatchId, runs: &Runs, tree: &mut Tree, io: &mut Io) -> bool {
+        let Some(book) = self.books.get_mut(&id.ledger) else { return true };
         let runs = book.unfolded(id.writer, &runs.iter().map(|it| it.within(id.run())).collect());
         let Some(held) = self.pending.get_mut(id) else { return runs.is_empty() };
         let admitted = held.admitted.with(&runs);
@@ -187,7 +214,7 @@ impl Ledgers {
             self.retry_queues.entry(mate).or_default().plan(id, RetryKind::Ask, io.now);
         }
         self.pending.set_admitted(id, admitted, io.disk);
-        // The mate has the batch, so its twins are counted as safe.
+        // Another edge has the batch, so its twins are counted as safe.
         self.note_copy(id, tree, io.disk);
         let book = self.books.get_mut(&id.ledger).expect("it was just used");
         if let Some((batch, updates)) = PendingLog::load_updates(id, io.disk)

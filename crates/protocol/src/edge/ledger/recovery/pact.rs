@@ -100,6 +100,7 @@ impl Book {
     /// merge with the [third copy](super::third_copy).
     pub fn gives_evidence_to(&self, mate: EdgeId) -> bool {
         !self.is_in_doubt()
+            && !self.must_readmit
             && !self.behind().contains(&mate)
             && self.pact().partner().is_none_or(|partner| partner == mate)
     }
