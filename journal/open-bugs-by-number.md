@@ -71,5 +71,3 @@ None of these has passed CI.
 | `keeper` | Two old keepers after `stop-waiting`, and held uploads of a revoked phone | Its scripts pass in the simulator. No case has been played, and the parts outside `protocol` were never compiled |
 | `current` | 17: a peer's questions named ever newer edits, so each answer came too early. The worst wait fell from 97 s to 19. Also the mends of tests that are owed above, and part of 58 | 17 passes in the simulator. The part of 58 has never been compiled |
 | `order` | The two cases of order: a heard total met a token without its batch, and tokens were joined only for a safe reply | Never compiled |
-
-After `restore --all`, keepers log what they fold until `cluster finish-restore`. `restore` and `status` say so, but no alert does.

@@ -76,6 +76,20 @@ tests:
           - { value: 1, labels: '{alertname="DriftwoodWebhookStalled", instance="b"}' }
           - { value: 1, labels: '{alertname="DriftwoodMemoryHigh", instance="b"}' }
 
+  - name: a restore that nobody finishes raises one alert, until somebody does
+    interval: 1m
+    input_series:
+      - { series: 'driftwood_restore_unfinished{instance="a"}', values: 1x20 0x10 }
+      - { series: 'driftwood_restore_unfinished{instance="b"}', values: 1x20 0x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { value: 1, labels: '{alertname="DriftwoodRestoreUnfinished"}' }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+
   - name: offers move only digests, so an edge whose digest stands still is behind
     interval: 15s
     input_series:

@@ -153,6 +153,15 @@ groups:
           summary: "{{ $labels.instance }} uses over 80% of the memory that it can have."
           runbook: docs/operating/runbooks.md#driftwoodmemoryhigh
 
+      - alert: DriftwoodRestoreUnfinished
+        expr: >-
+          max(driftwood_restore_unfinished) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster has been restored, and its keepers' disks grow until that is finished."
+          runbook: docs/operating/runbooks.md#driftwoodrestoreunfinished
+
       - alert: DriftwoodDeviceCloned
         expr: >-
           sum(increase(driftwood_events_total{event="writers_forked"}[1h])) > 0

@@ -168,6 +168,11 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
         ("overdue_edges", "Neighbours silent for all of replace-after", status.overdue.len()),
         ("away_edges", "Silent edges whose ledgers have gone to others", status.away.len()),
         ("repairs_waiting", "Things that repairs wait for", status.repairs_await.len()),
+        (
+            "restore_unfinished",
+            "1 while folded batches are logged",
+            status.restore_unfinished.into(),
+        ),
         ("ledger_writers", "Writers with a mark in the ledgers kept here", writers),
         ("unfolded_batches", "Batches that some keeper may still lack", unfolded),
         ("carried_batches", "Batches held for other ledgers", status.carried_batches),
