@@ -30,6 +30,8 @@ pub(crate) struct Keyring {
     installing: Mutex<()>,
     /// Other edges have answered without the earlier seal key that this one lacks.
     has_asked_in_vain: AtomicBool,
+    /// It has asked for a seal key for a while, and no edge has answered at all.
+    pub is_cut_off: AtomicBool,
 }
 
 pub(crate) struct Keys {
@@ -59,6 +61,7 @@ impl Keyring {
             keys,
             installing: Mutex::default(),
             has_asked_in_vain: false.into(),
+            is_cut_off: false.into(),
         })
     }
 

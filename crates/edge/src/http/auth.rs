@@ -39,6 +39,10 @@ const ROUTES_WITHOUT_SEAL: [&str; 11] = [
     "/v1/stop",
 ];
 
+/// An edge that cannot fetch the seal key serves all routes but these. Other edges may not open its read
+/// tokens, which costs a read its token. A stamp that they could not open would cost a write.
+const ROUTES_OF_STAMPS: [&str; 2] = ["/v1/write/prepare", "/v1/write/commit"];
+
 /// Their replies tell of a change, so none is refused for its size.
 const ROUTES_OF_CHANGES: [&str; 4] =
     ["/v1/write", "/v1/write/commit", "/v1/charter", "/v1/ledgers/seal"];
@@ -123,7 +127,8 @@ pub(super) async fn admit(
     if needs_seal || path == super::device::SYNC_ROUTE {
         service.links.directory.check_not_dismissed()?;
     }
-    if needs_seal {
+    let is_cut_off = || service.keyring.is_cut_off.load(std::sync::atomic::Ordering::Relaxed);
+    if needs_seal && (ROUTES_OF_STAMPS.contains(&path) || !is_cut_off()) {
         service.check_seal_key()?;
     }
     Ok(Admission { pass, charges })

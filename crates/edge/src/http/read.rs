@@ -173,7 +173,9 @@ impl Pinned {
         token: Option<String>,
     ) -> Result<Option<ReadToken>, Failure> {
         let Some(text) = token else { return Ok(None) };
-        let token = self.keyring.keys().cipher.open_read_token(&text)?;
+        let token = self.keyring.keys().cipher.open_read_token(&text);
+        // The key that it lacks may open a good token.
+        let token = token.or_else(|invalid| self.check_seal_key().and(Err(invalid)))?;
         self.reach_opened(&token).await?;
         Ok(Some(token))
     }

@@ -1,7 +1,11 @@
 //! How an edge gets a seal key that it missed, because it joined during the rotation, or its
 //! volume was restored from before it. It asks another edge, on a link that carries nothing else.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use driftwood_protocol::{Charter, EdgeId};
 use rand::seq::IteratorRandom;
@@ -21,6 +25,8 @@ const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 /// After this many answers without such a key, clients are no longer told to wait for it.
 const ANSWERS_MAX: usize = 8;
+/// After this many questions with no answer, the edge serves what it can without the key.
+const UNANSWERED_MAX: usize = 8;
 const KEYS_BYTES_MAX: u64 = 1 << 20;
 
 /// Asks edges at random, whenever and for as long as this one lacks a key that seals, or once did.
@@ -30,12 +36,15 @@ pub(crate) async fn fetch_seal_keys(
 ) {
     loop {
         let (mut attempts, mut pause, mut answers) = (JoinSet::new(), PAUSE, 0);
+        let mut questions = 0;
         while links.keyring.keys().lacks_any_seal_key {
             let charter = charters.borrow().clone();
             let others = charter.layout.edges().filter(|&edge| edge != links.hello.seat);
             let other = others.choose(&mut rand::rng());
             links.keyring.set_asked_in_vain(other.is_none() || answers >= ANSWERS_MAX);
+            links.keyring.is_cut_off.store(answers == 0 && questions >= UNANSWERED_MAX, Relaxed);
             if let Some(edge) = other {
+                questions += 1;
                 attempts.spawn(fetch(links.clone(), edge));
             }
             if let Ok(Err(_closed)) = timeout(pause, charters.changed()).await {
@@ -48,6 +57,7 @@ pub(crate) async fn fetch_seal_keys(
             }
         }
         links.keyring.set_asked_in_vain(false);
+        links.keyring.is_cut_off.store(false, Relaxed);
         drop(attempts);
         if charters.changed().await.is_err() {
             return;
