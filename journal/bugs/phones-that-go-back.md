@@ -64,6 +64,19 @@ Twins that share their memory share their tag, but as a rule not their later ran
 | An empty write with a fresh tag, before new writes are first sent | A commit before each upload. And a stamp is also a write id, so no write can be empty. On a real write, the tag would differ from that of a backup which holds the write without it. |
 | A fresh tag at each write, which moves on with the next until it may have been sent | A batch for each launch on every phone, or that same commit. A backup from the middle of a launch would look like a twin. |
 
+A second attempt had to add no mark, and no more than a few bytes to a return. It too ended on paper.
+
+| Option | Why not |
+|---|---|
+| An empty write, as an update of 0 | The tag must be on disk before it is sent, and a phone cannot tell whether a failed request arrived. So each attempt between two writes would leave a tag, and each tag ends a batch: a return of one batch would have as many as the game has tried to sync. One amount that is not 1 also takes a batch off the keepers' fast path. |
+| An empty write, as a withdrawal | The same, and a further batch for three keepers to store and fold in every sync. Edges of `c662031f` pass it over. |
+| A tag in the upper half of the last write's hash, which a backup ignores | Whichever of a backup and its original delivers second meets a hash that is not its own. If that is the original, as after a move to a new phone, it doubts writes that have counted. |
+| A tag at every write, told only in the hash at a batch's end | It costs no byte, and every backup agrees with it. But after a lost reply a keeper works out the hash where the resend overlaps, and hashes the rest on top of that (`Span::joined`). Its mark would then be wrong for good, and the phone in doubt. |
+| A tag at every write, sent with the batch | It is exact, at 20 KB for a return of 5,000 writes, and needs a new encoding. |
+
+None of them helps a clone that is rebooted before it syncs, once its twin has written past it. It then sends the bytes of a restored backup whose original has written on, and hears the same.
+That part is a choice between "safe" for both and "in doubt" for both. With the second, every game of `c662031f` that never calls `discard` would stop being safe after an ordinary restore.
+
 ## Damage
 
 The outbox has a second copy in a file of its own, which a salvage takes for strays. The last record is overwritten while its page grows, so the file is as large as the outbox. It is rewritten after a sync that has folded something.
