@@ -71,8 +71,8 @@ struct Memory {
     safe: Vec<Impressions>,
 }
 
+/// Its batch is drawn again when it is needed, since millions may be open after an overload.
 struct OpenSync {
-    own: Impressions,
     /// What any edge had to reflect when it was sent.
     floor: Floor,
     /// A crash took the record of some attempts.
@@ -162,13 +162,13 @@ impl<'a> Replay<'a> {
         };
         let batches: Vec<_> = slice.par_iter().filter_map(draw).collect();
         model.send_impressions(&Impressions::sum(&record.plan, &batches));
-        let (mut batches, any_floor) = (batches.into_iter(), model.floor());
+        let any_floor = model.floor();
         for &Moment { machine, step, .. } in slice {
             let memory = self.machines[machine].get_mut();
             match step {
                 Step::Send(sync) => {
-                    let (own, floor) = (batches.next().expect("it was drawn"), any_floor.clone());
-                    let open = OpenSync { own, floor, was_interrupted: false, stale_lists: vec![] };
+                    let floor = any_floor.clone();
+                    let open = OpenSync { floor, was_interrupted: false, stale_lists: vec![] };
                     memory.open.insert(sync, open);
                 }
                 Step::Write(write) => {
@@ -281,7 +281,8 @@ impl<'a> Replay<'a> {
         let part = &self.record.machines[machine];
         let (sync, model) = (&part.share.syncs[index as usize], &self.model);
         let header = &part.history.as_ref().expect("it has an event").header;
-        let OpenSync { own, floor: first_floor, was_interrupted, stale_lists } =
+        let own = Impressions::of(&self.record.plan.batch(sync));
+        let OpenSync { floor: first_floor, was_interrupted, stale_lists } =
             memory.open.remove(&index).expect("it was sent");
         let is_real = header.real.contains(&sync.phone);
         let keepers = &header.keepers[&self.record.plan.phone(sync.phone).home];
@@ -324,13 +325,15 @@ impl<'a> Replay<'a> {
     ) {
         let model = &self.model;
         let sync = &self.record.machines[machine].share.syncs[index as usize];
-        let (open, nothing) = (&memory.open[&index], Impressions::default());
+        let open = &memory.open[&index];
         let (at, settled_at) = (self.now, open.floor.settled_at());
         let last = memory.last_lists.get(&sync.phone);
         let last = last.filter(|last| last.at >= settled_at && !sync.restored);
         let reader =
             format!("light phone {}, told by edge {edge} that it is not current", sync.phone);
-        let must_show = if is_safe && !model.is_held_up(Via::Any) { &open.own } else { &nothing };
+        let is_due = is_safe && !model.is_held_up(Via::Any);
+        let must_show =
+            &Impressions::of(&if is_due { self.record.plan.batch(sync) } else { vec![] });
         if let Err(wrong) = model.check_list(&memory.list, &open.floor, must_show) {
             self.record.score.wrong(reader, wrong);
         } else if let Err(wrong) =
