@@ -27,3 +27,36 @@ changes above it took 12 s and 7 CPU-seconds, but left 212 frontiers in place of
 
 **The floor** encrypted every byte, while edges send packs from a file without TLS. It now does likewise. On `steady.toml` at 510 syncs a second it made 1,623 syncs per
 CPU-second to Driftwood's 544, in one run on that overloaded machine. Neither is a top rate.
+
+## The second attempt
+
+The tool still took more CPU than the edges. We meant to halve it, and **took off a third.** Five edges of one build, `storm.toml --scale 0.5 --stretch 0.3` (830 returns a second), no real phones, seed 8412,
+on an otherwise idle EPYC of 32 cores, alternately. An import ran on other cores meanwhile. These runs are from before a pack could come on its sync's own connection.
+
+| | Before | After |
+|---|---|---|
+| The tool's CPU for a sync, ms | 3.91, 3.99, 3.90 | 2.69, 2.68, 2.47 |
+| Its memory at the peak, MB | 779, 755, 736 | 547, 535, 541 |
+| The edges' CPU for a sync, ms | 2.27, 2.33, 2.33 | 2.29, 2.14, 2.06 |
+
+The changes were not timed one by one. The shares are of one profile before them, on a busy Xeon where a sync took 5.4 ms, and each is the most that its change can have saved.
+
+| Change | Share before, % | Why |
+|---|---|---|
+| A known part of a pack is told by a 128-bit hash, with the pack's key in its name | 7.6 | Comparing 1.7 MB with a copy read that copy from memory, at 5 GB/s. The copies took up to 512 MB. With the key in the name, no phone need decrypt the last part to show that its key is right. |
+| The download moves past all of a pack's parts at once | 6.3 | Each of 27 parts had a header encoded, decoded and intersected, only to move one step. |
+| A pack is read into one buffer, without hyper | about 7 | hyper read in a task of its own into new memory, from which half was copied again. |
+| A certificate's chain is verified once a second | about 2 | It is the same chain each time. The handshake's own signature is still verified for each phone. |
+| The model's counts are raised under a lock, with plain stores | 2.8 | 2,100 atomic additions, twice, each waited for its cache line. |
+| Ranks are looked up in a loop without a branch | 2.7 | A filtering iterator took one cache miss after another. |
+| Spares are kept as bits, and a batch's hash is found once | 1.9 | |
+
+**What stands in the way.** Of the 5.4 ms, the kernel took 23%: 7.5 to copy the pack, and 6 to acknowledge it, which on loopback runs the edge's sending too. The handshake's and the token's curves took about 10%.
+Those are half of what is left, and only checking less would shrink them: `MSG_TRUNC` would drop a pack unread. The rest is flat. Drawing, summing and encoding 5,000 impressions was 11%, and merging the reply and making its list 10%.
+
+**On many machines** two other things cost more than they need. They were found by reading, and their gains were not timed.
+
+- Each sync paid its own `fdatasync` of the journal, on a thread of its own. Those that wait together now share one.
+- Every step drew all the phones twice, for the caps and for the share, and so did each restart after a power cut. `install` now keeps the caps and its own phones' numbers.
+
+A light phone that waits for its next sync still has a task of its own in `attach`, where `load` has 16 bytes in a heap.

@@ -19,12 +19,18 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
+use rustls::{
+    client::WebPkiServerVerifier,
+    pki_types::{CertificateDer, ServerName, pem::PemObject},
+};
 use tokio::io::BufReader;
 use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::link::{Link, Stream};
+use super::{
+    link::{Link, Stream},
+    verifier::Verifier,
+};
 
 const BODY_BYTES_MAX: usize = 256 << 20;
 /// TLS would read the socket 4 KB at a time.
@@ -56,9 +62,9 @@ struct Open {
 
 /// A step fails once nothing has crossed `link` for `silence`.
 #[derive(Clone)]
-struct Patience {
-    silence: Duration,
-    link: Arc<Link>,
+pub(super) struct Patience {
+    pub silence: Duration,
+    pub link: Arc<Link>,
 }
 
 /// Open connections that wait for their next call.
@@ -117,9 +123,11 @@ pub fn connector(cluster: &ClusterFolder) -> anyhow::Result<TlsConnector> {
     // The default offers P-384 first, which is slow, and which edges answer with a round trip more.
     provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
     let provider = Arc::new(provider);
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
     let mut config = rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(Verifier::new(verifier.build()?)))
         .with_no_client_auth();
     config.resumption = rustls::client::Resumption::disabled();
     Ok(Arc::new(config).into())
@@ -145,8 +153,15 @@ impl Https {
         let name = ServerName::try_from(name.to_owned()).map_err(broken)?;
         let socket = BufReader::with_capacity(READ_BYTES, socket);
         let stream = patience.within(self.tls.connect(name, socket)).await?;
-        Connection::over(stream, |tls| Box::new(tls.into_inner().0.into_inner()), host, patience)
-            .await
+        let handshake =
+            http1::Builder::new().max_buf_size(BUFFER_BYTES_MAX).handshake(TokioIo::new(stream));
+        let (sender, driver) = patience.within(handshake).await?;
+        let driver = async move {
+            let (socket, _) = driver.without_shutdown().await?.io.into_inner().into_inner();
+            Ok(Box::new(socket.into_inner()) as Box<dyn Stream>)
+        };
+        let open = Some(Open { sender, driver: AbortOnDropHandle::new(tokio::spawn(driver)) });
+        Ok(Connection { host: host.clone(), patience, open, may_leave_tls: false })
     }
 }
 
@@ -174,32 +189,11 @@ impl Spares {
 }
 
 impl Connection {
-    /// Connects to `host:port` without TLS.
-    pub async fn plain(host: &str, silence: Duration, link: &Arc<Link>) -> Result<Self, CallError> {
-        let patience = Patience { silence, link: link.clone() };
-        Self::over(patience.open(host).await?, |socket| Box::new(socket), host, patience).await
-    }
-
-    /// Hangs up, and gives a connection without TLS on the same socket, if the edge has offered that.
-    pub async fn leave_tls(&mut self) -> Option<Self> {
+    /// Hangs up, and gives the socket for a request without TLS, if the edge has offered that.
+    pub(super) async fn leave_tls(&mut self) -> Option<(Box<dyn Stream>, Patience)> {
         let Open { sender, driver } = self.open.take().filter(|_| self.may_leave_tls)?;
         drop(sender);
-        let socket = driver.await.ok()?.ok()?;
-        Self::over(socket, |socket| socket, &self.host, self.patience.clone()).await.ok()
-    }
-
-    async fn over<S: Stream + 'static>(
-        stream: S,
-        socket_of: fn(S) -> Box<dyn Stream>,
-        host: &str,
-        patience: Patience,
-    ) -> Result<Self, CallError> {
-        let handshake =
-            http1::Builder::new().max_buf_size(BUFFER_BYTES_MAX).handshake(TokioIo::new(stream));
-        let (sender, driver) = patience.within(handshake).await?;
-        let driver = async move { Ok(socket_of(driver.without_shutdown().await?.io.into_inner())) };
-        let open = Some(Open { sender, driver: AbortOnDropHandle::new(tokio::spawn(driver)) });
-        Ok(Self { host: host.into(), patience, open, may_leave_tls: false })
+        Some((driver.await.ok()?.ok()?, self.patience.clone()))
     }
 
     /// Closes it. [`Self::is_closed`] says so from then on.
@@ -311,18 +305,18 @@ pub fn broken(error: impl ToString) -> CallError {
 }
 
 impl Patience {
-    fn note(&self, status: StatusCode) {
+    pub fn note(&self, status: StatusCode) {
         use StatusCode as Code;
         let is_refusal = matches!(status, Code::SERVICE_UNAVAILABLE | Code::TOO_MANY_REQUESTS);
         self.link.was_refused.fetch_or(is_refusal, Relaxed);
         self.link.was_answered.fetch_or(status.is_success(), Relaxed);
     }
 
-    async fn open(&self, host: &str) -> Result<impl Stream + use<>, CallError> {
+    pub async fn open(&self, host: &str) -> Result<impl Stream + use<>, CallError> {
         self.within(self.link.open(host)).await
     }
 
-    async fn within<T, E: ToString>(
+    pub async fn within<T, E: ToString>(
         &self,
         step: impl Future<Output = Result<T, E>>,
     ) -> Result<T, CallError> {

@@ -17,6 +17,7 @@ pub mod link;
 pub mod model;
 mod operator;
 pub mod phone;
+mod plain;
 pub mod play;
 mod recovery;
 mod repairs;
@@ -28,6 +29,7 @@ pub mod settle;
 mod targeting;
 mod timeline;
 pub mod timing;
+mod verifier;
 pub mod watch;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};

@@ -78,10 +78,15 @@ impl PlannedSync {
 }
 
 impl PlannedPhone {
+    /// With the generator for the rest of the phone.
+    pub(super) fn draw_home(workload: &Workload, id: PhoneId) -> (usize, Draws) {
+        let mut draws = draws(workload.seed, "phone", id.into());
+        (skewed(&mut draws, workload.edges, workload.traffic.edge_skew), draws)
+    }
+
     pub(super) fn draw(workload: &Workload, id: PhoneId, cohort_index: usize) -> Self {
         let cohort = &workload.cohorts[cohort_index];
-        let draws = &mut draws(workload.seed, "phone", id.into());
-        let home = skewed(draws, workload.edges, workload.traffic.edge_skew);
+        let (home, ref mut draws) = Self::draw_home(workload, id);
         let fresh = draws.random_bool(cohort.fresh);
         let [low_h, high_h] = cohort.offline_h;
         let history = (!fresh).then(|| PlannedSync {

@@ -25,6 +25,7 @@ pub struct Plan {
     traffic: Traffic,
     targeting: Option<Targeting>,
     cohorts: Vec<Range<PhoneId>>,
+    first_caps: Vec<u64>,
     /// Every payload, end to end.
     payloads: Vec<u8>,
     stretch: f64,
@@ -42,8 +43,17 @@ pub struct Overrides {
 }
 
 impl Plan {
-    /// Draws the plan.
+    /// Draws the plan. That draws every phone once.
     pub fn new(workload: &Workload, overrides: Overrides) -> Result<Self, WorkloadError> {
+        Self::with_caps(workload, overrides, None)
+    }
+
+    /// The same, but it draws no phone if it is given this plan's [first caps](Self::first_caps).
+    pub fn with_caps(
+        workload: &Workload,
+        overrides: Overrides,
+        caps: Option<Vec<u64>>,
+    ) -> Result<Self, WorkloadError> {
         let workload = overrides.apply(workload.clone())?;
         let number = |first: &mut PhoneId, phones| {
             *first += phones;
@@ -53,14 +63,22 @@ impl Plan {
 
         let uncapped = Timeline::draw(&workload, &|_| 1);
         let traffic = Traffic::new(uncapped.ranks.clone(), workload.traffic.campaign_skew);
-        let (payloads, stretch) = (Vec::new(), 1.0);
+        let (first_caps, payloads, stretch) = (Vec::new(), Vec::new(), 1.0);
         let targeting = workload
             .targeting
             .map(|it| Targeting::draw(it, workload.seed, uncapped.campaign_count));
-        let mut plan =
-            Self { workload, timeline: uncapped, traffic, targeting, cohorts, payloads, stretch };
-        let caps = plan.first_caps();
-        plan.timeline = Timeline::draw(&plan.workload, &|id| caps[id as usize]);
+        let mut plan = Self {
+            workload,
+            timeline: uncapped,
+            traffic,
+            targeting,
+            cohorts,
+            first_caps,
+            payloads,
+            stretch,
+        };
+        plan.first_caps = caps.unwrap_or_else(|| plan.draw_caps());
+        plan.timeline = Timeline::draw(&plan.workload, &|id| plan.first_caps[id as usize]);
         plan.payloads = vec![0; plan.payload_count() * plan.workload.catalog.payload_bytes];
         draws(plan.seed(), "payloads", 0).fill_bytes(&mut plan.payloads);
         Ok(plan)
@@ -77,8 +95,14 @@ impl Plan {
         self.stretch
     }
 
-    fn first_caps(&self) -> Vec<u64> {
-        let syncs = self.phones().flat_map(|phone| Vec::from_iter(phone.all_syncs().copied()));
+    /// The cap with which each campaign is added. They follow from all the phones' batches.
+    pub fn first_caps(&self) -> &[u64] {
+        &self.first_caps
+    }
+
+    fn draw_caps(&self) -> Vec<u64> {
+        let syncs =
+            self.phones().flat_map(|it| it.earlier.into_iter().chain(it.history).chain(it.syncs));
         let batches = syncs.map(|sync| (sync.due_s, sync.impressions));
         let expected = self.traffic.expected_counts(self.campaign_count(), batches);
         let draws = &mut draws(self.seed(), "caps", 0);
@@ -166,6 +190,11 @@ impl Plan {
     /// One phone.
     pub fn phone(&self, id: PhoneId) -> PlannedPhone {
         PlannedPhone::draw(&self.workload, id, self.cohort_of(id))
+    }
+
+    /// A phone's home, for less than it takes to draw the phone.
+    pub fn home_of(&self, id: PhoneId) -> usize {
+        PlannedPhone::draw_home(&self.workload, id).0
     }
 
     /// The campaign of each impression that a sync hands over, in the order shown.

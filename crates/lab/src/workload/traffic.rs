@@ -88,8 +88,9 @@ impl Traffic {
         let mut chosen = Vec::with_capacity(wanted);
         // A rank that is not filled yet is drawn again.
         while chosen.len() < wanted {
-            let ranks = by_weight.draw(draws, DRAWS_AT_ONCE.min(wanted - chosen.len()));
-            chosen.extend(ranks.iter().filter_map(|&rank| ranked.get(rank as usize)));
+            let mut ranks = by_weight.draw(draws, DRAWS_AT_ONCE.min(wanted - chosen.len()));
+            ranks.retain(|&rank| (rank as usize) < filled);
+            chosen.extend(ranks.iter().map(|&rank| ranked[rank as usize]));
         }
         if distinct == 0 {
             return chosen;

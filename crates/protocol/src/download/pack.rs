@@ -125,11 +125,17 @@ impl Fetch {
         self.manifest.parts.front().map(|part| part.hash)
     }
 
+    /// What the parts are encrypted with.
+    pub fn key(&self) -> [u8; 32] {
+        self.manifest.key
+    }
+
     /// Checks and decrypts the next part. Gives a piece that answers the download state's request.
     pub fn open(&mut self, part: &[u8]) -> Result<Bytes, DownloadError> {
-        let (part, mut piece) = (self.decrypt(part)?, self.header());
+        let (part, mut piece) =
+            (self.decrypt(part)?, self.header(self.manifest.parts[0].next_step));
         expand_part(&part, &mut piece)?;
-        self.advance();
+        self.skip();
         Ok(piece.into())
     }
 
@@ -143,15 +149,20 @@ impl Fetch {
         Ok(plain)
     }
 
-    /// The next part's piece without its records, for a caller that has those already.
+    /// Moves past the next part. Gives the step at which the one after it begins, if there is one.
     ///
     /// # Panics
     /// If all parts have been opened.
-    pub fn skip(&mut self) -> Bytes {
+    pub fn skip(&mut self) -> Option<u16> {
+        let part = self.manifest.parts.pop_front().expect("a part is left");
+        self.manifest.offset += u64::from(part.bytes);
+        part.next_step
+    }
+
+    /// One piece for all the parts before `next_step`, without their records, for a caller that has those already.
+    pub fn skipped(&self, next_step: Option<u16>) -> Bytes {
         let body = Writer::default().finish_without_header(&Codebook::default());
-        let piece = [self.header(), body].concat();
-        self.advance();
-        piece.into()
+        [self.header(next_step), body].concat().into()
     }
 
     /// After the last part: a piece that answers `request`, which is the download state's. `None`
@@ -167,19 +178,13 @@ impl Fetch {
         &self.tail
     }
 
-    fn advance(&mut self) {
-        let part = self.manifest.parts.pop_front().expect("a part is left");
-        self.manifest.offset += u64::from(part.bytes);
-    }
-
-    /// The header that an edge would have put before the next part.
-    fn header(&self) -> Vec<u8> {
-        let Manifest { also, position, bounds, parts, .. } = &self.manifest;
-        let part = parts.front().expect("a part is left");
+    /// The header that an edge would have put before the part that ends at `next_step`.
+    fn header(&self, next_step: Option<u16>) -> Vec<u8> {
+        let Manifest { also, position, bounds, .. } = &self.manifest;
         let header = Header {
             position: Some(*position),
             bounds: Some(*bounds),
-            resume: part.next_step.map(Resume::Records),
+            resume: next_step.map(Resume::Records),
             ..Header::bare(self.relation, Seen::FromPack(also.clone()))
         };
         postcard::to_stdvec(&header).expect("a header serializes")

@@ -8,7 +8,10 @@ use std::{
     fs::{self, File},
     io::Write,
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::{Duration, Instant, SystemTime},
 };
 
@@ -32,6 +35,10 @@ pub struct Journal {
     /// When the load starts.
     start: Instant,
     tail: Mutex<Tail>,
+    /// How many entries this process has appended.
+    appended: AtomicU64,
+    /// How many of those are on the disk. It is locked while the file is synced.
+    synced: tokio::sync::Mutex<u64>,
 }
 
 /// What the next event follows.
@@ -76,7 +83,8 @@ impl Journal {
             event.list().into_iter().flat_map(Changes::iter).for_each(|(id, to)| list.set(id, to));
         }
         let tail = Mutex::new(Tail { at_ms: last_ms, list });
-        let journal = Self { file: Arc::new(file), start: instant_of(unix_ms)?, tail };
+        let (start, (appended, synced)) = (instant_of(unix_ms)?, Default::default());
+        let journal = Self { file: Arc::new(file), start, tail, appended, synced };
         match recorded_ms {
             Some(_) => journal.note(Event::Resumed),
             None => journal.append(&Entry::Start { unix_ms }),
@@ -135,12 +143,19 @@ impl Journal {
         let (length, check) = ((body.len() as u32).to_le_bytes(), xxh3_64(&body).to_le_bytes());
         let written = (&*self.file).write_all(&[&length[..], &check, &body].concat());
         written.expect("the journal's disk has room");
+        self.appended.fetch_add(1, SeqCst);
     }
 
-    /// Returns once all that has been recorded is on the disk.
+    /// Returns once all that has been recorded is on the disk. All who wait together share one sync.
     pub async fn sync(&self) -> anyhow::Result<()> {
-        let file = self.file.clone();
-        Ok(tokio::task::spawn_blocking(move || file.sync_data()).await??)
+        let wanted = self.appended.load(SeqCst);
+        let mut synced = self.synced.lock().await;
+        if *synced < wanted {
+            let (file, appended) = (self.file.clone(), self.appended.load(SeqCst));
+            tokio::task::spawn_blocking(move || file.sync_data()).await??;
+            *synced = appended;
+        }
+        Ok(())
     }
 
     fn append_event(&self, tail: &mut Tail, event: Event, outbox: Option<Vec<u8>>) {

@@ -40,6 +40,9 @@ pub struct Settings {
     pub header: Header,
     pub cluster: PathBuf,
     pub sabotage: Option<Sabotage>,
+    /// With these two, no later step must draw the other machines' phones.
+    pub first_caps: Vec<u64>,
+    pub phones: Vec<PhoneId>,
 }
 
 impl Settings {
@@ -59,8 +62,8 @@ impl Machine {
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let settings = Settings::load(dir)?;
         let Header { terms, machine, .. } = &settings.header;
-        let plan = terms.plan()?;
-        let share = terms.shares(&plan, |it| it == *machine).swap_remove(*machine);
+        let plan = terms.plan_with_caps(Some(settings.first_caps.clone()))?;
+        let share = terms.shares(&plan, settings.phones.iter().copied()).swap_remove(*machine);
         Self::new(dir, &settings, plan, share)
     }
 

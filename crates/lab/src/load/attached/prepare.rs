@@ -146,12 +146,14 @@ impl Options {
         let (scale, seed, stop_s) = (*scale, *seed, *stop_s);
         let terms = Terms { workload, cluster, edges, machines, scale, seed, stop_s };
         let plan = terms.plan()?;
-        let share = terms.shares(&plan, |it| it == *machine).swap_remove(*machine);
+        let is_own = |&id: &PhoneId| terms.machine_of(plan.home_of(id)) == *machine;
+        let phones = Vec::from_iter((0..plan.phone_count()).filter(is_own));
+        let share = terms.shares(&plan, phones.iter().copied()).swap_remove(*machine);
 
         let keepers = share.edges.iter().map(|&edge| (edge, keepers(&folder, edge))).collect();
         let header = Header { terms, machine: *machine, real: busiest(&share, self.real), keepers };
-        let settings =
-            Settings { header, cluster: self.cluster.canonicalize()?, sabotage: *sabotage };
+        let (cluster, first_caps) = (self.cluster.canonicalize()?, plan.first_caps().to_vec());
+        let settings = Settings { header, cluster, sabotage: *sabotage, first_caps, phones };
         fs::create_dir_all(dir)?;
         let machine = Machine::new(dir, &settings, plan, share)?;
         Ok((settings, machine))

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     load::model::{List, Tables},
-    workload::{Campaign, Change, Overrides, Plan, PlannedEdit, PlannedSync, Workload},
+    workload::{Campaign, Change, Overrides, PhoneId, Plan, PlannedEdit, PlannedSync, Workload},
 };
 
 /// What all the machines of a run are told alike.
@@ -42,8 +42,12 @@ pub struct Share {
 impl Terms {
     /// Draws the plan.
     pub fn plan(&self) -> anyhow::Result<Plan> {
+        self.plan_with_caps(None)
+    }
+
+    pub(super) fn plan_with_caps(&self, caps: Option<Vec<u64>>) -> anyhow::Result<Plan> {
         let overrides = Overrides { edges: Some(self.edges), scale: self.scale, seed: self.seed };
-        Ok(Plan::new(&Workload::parse(&self.workload)?, overrides)?)
+        Ok(Plan::with_caps(&Workload::parse(&self.workload)?, overrides, caps)?)
     }
 
     pub(super) fn duration_s(&self, plan: &Plan) -> f64 {
@@ -55,12 +59,12 @@ impl Terms {
         edge % self.machines
     }
 
-    /// Every machine's share. Those that are not `wanted` are left without syncs.
-    pub(super) fn shares(&self, plan: &Plan, wanted: impl Fn(usize) -> bool) -> Vec<Share> {
+    /// Every machine's share. It has the syncs of these `phones` only, which must be in order.
+    pub(super) fn shares(&self, plan: &Plan, phones: impl Iterator<Item = PhoneId>) -> Vec<Share> {
         let mut shares = Vec::from_iter((0..self.machines).map(|_| Share::default()));
         let duration_s = self.duration_s(plan);
         (0..self.edges).for_each(|edge| shares[self.machine_of(edge)].edges.push(edge));
-        for phone in plan.phones().filter(|phone| wanted(self.machine_of(phone.home))) {
+        for phone in phones.map(|id| plan.phone(id)) {
             let due = phone.syncs.iter().filter(|sync| sync.due_s <= duration_s);
             shares[self.machine_of(phone.home)].syncs.extend(due);
         }

@@ -113,6 +113,7 @@ impl Distinct {
     }
 
     /// The place of one of them.
+    #[inline]
     pub fn place(&self, id: CampaignId) -> usize {
         let before = self.words[id as usize / 64] & ((1 << (id % 64)) - 1);
         (self.places[id as usize / 64] + before.count_ones()) as usize

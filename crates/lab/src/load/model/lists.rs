@@ -27,7 +27,7 @@ impl Model {
         let latest = self.latest();
         let capped_by_own = own.iter().filter_map(|(id, count)| {
             let cap = latest.caps[id as usize];
-            (cap > 0 && floor.count(id) + count >= cap).then_some(id)
+            ((cap > 0) & (floor.count(id) + count >= cap)).then_some(id)
         });
         let unsure = latest.unsure.iter().copied();
         let sliced = slice.map(|slice| latest.list.only(slice));

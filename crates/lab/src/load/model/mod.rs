@@ -9,6 +9,7 @@
 
 mod cap_lag;
 mod clock;
+mod counts;
 mod edit_log;
 mod horizon;
 mod list;
@@ -17,10 +18,7 @@ mod tables;
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
+    sync::Arc,
     time::Instant,
 };
 
@@ -38,6 +36,7 @@ pub use self::{
 };
 use self::{
     cap_lag::{CapWatch, Cause},
+    counts::Counts,
     edit_log::{EditLog, Window},
     horizon::{Horizon, STALENESS_MAX},
 };
@@ -51,9 +50,9 @@ pub struct Model {
     payloads: HashMap<Box<[u8]>, PayloadId>,
     edits: RwLock<EditLog>,
     /// Each campaign's impressions that have left a phone.
-    sent: Vec<AtomicU64>,
+    sent: Counts,
     /// Each campaign's impressions that a phone was told are safe, and that no fault holds up.
-    confirmed: Vec<AtomicU64>,
+    confirmed: Counts,
     /// Those that one may hold up, by the time from which they count.
     held_up: Mutex<BTreeMap<Instant, Vec<u64>>>,
     past: Mutex<Past>,
@@ -94,15 +93,14 @@ impl Model {
         let campaigns = plan.campaign_count();
         let payloads = 0..plan.payload_count() as PayloadId;
         let payloads = payloads.map(|id| (plan.payload(id).into(), id)).collect();
-        let zeros = || (0..campaigns).map(|_| AtomicU64::new(0)).collect();
         let edits = EditLog::new(campaigns, plan.contracts().len());
         let first = Snapshot::take(&edits, vec![0; campaigns]);
         let past = Past { horizon: Horizon::new(first.at), snapshots: [Arc::new(first)].into() };
         Self {
             payloads,
             edits: RwLock::new(edits),
-            sent: zeros(),
-            confirmed: zeros(),
+            sent: Counts::new(campaigns),
+            confirmed: Counts::new(campaigns),
             held_up: Mutex::default(),
             past: Mutex::new(past),
             caps: Mutex::default(),
@@ -112,7 +110,7 @@ impl Model {
 
     /// Each campaign's impressions that are safe, and that no fault holds up.
     pub fn safe_counts(&self) -> Vec<u64> {
-        self.confirmed.iter().map(|count| count.load(SeqCst)).collect()
+        self.confirmed.all()
     }
 
     /// Takes a snapshot. The time between two is added to the allowance, so call it often.
@@ -212,14 +210,14 @@ impl Model {
 
     /// Call once for each batch, before it first leaves its phone.
     pub fn send_impressions(&self, impressions: &Impressions) {
-        let latest = self.latest();
-        for (campaign, count) in impressions.iter() {
-            let before = self.sent[campaign as usize].fetch_add(count, SeqCst);
-            let cap = latest.caps[campaign as usize];
-            if before < cap && cap <= before + count {
+        let caps = &self.latest().caps[..];
+        self.sent.add(impressions.iter(), |campaign, before, after| {
+            let cap = caps[campaign as usize];
+            // Without a branch on the first test, which no processor could foresee.
+            if (before < cap) & (cap <= after) {
                 self.caps.lock().begin(campaign, Cause::Cap, cap, self.floor().0.at);
             }
-        }
+        });
     }
 
     /// Call once for each batch, when its phone has been told that it is safe. It depends on the
@@ -229,25 +227,23 @@ impl Model {
         let counts_from = self.past.lock().horizon.counts_from(via, now);
         if counts_from > now {
             let mut held_up = self.held_up.lock();
-            let counts = held_up.entry(counts_from).or_insert_with(|| vec![0; self.sent.len()]);
+            let counts =
+                held_up.entry(counts_from).or_insert_with(|| vec![0; self.plan.campaign_count()]);
             return impressions.iter().for_each(|(id, count)| counts[id as usize] += count);
         }
-        for (campaign, count) in impressions.iter() {
-            self.confirmed[campaign as usize].fetch_add(count, SeqCst);
-        }
+        self.confirmed.add(impressions.iter(), |_, _, _| {});
     }
 
     fn release_impressions(&self, is_due: impl Fn(Instant) -> bool) {
         for (_, counts) in self.held_up.lock().extract_if(.., |&from, _| is_due(from)) {
-            for (confirmed, count) in self.confirmed.iter().zip(counts) {
-                confirmed.fetch_add(count, SeqCst);
-            }
+            self.confirmed.add((0..).zip(counts), |_, _, _| {});
         }
     }
 
     /// Checks that an id from an answer is some campaign's.
     pub fn campaign(&self, id: i64) -> Result<CampaignId, Wrong> {
-        let known = CampaignId::try_from(id).ok().filter(|&id| (id as usize) < self.sent.len());
+        let known =
+            CampaignId::try_from(id).ok().filter(|&id| (id as usize) < self.plan.campaign_count());
         known.ok_or_else(|| Wrong(format!("campaign {id} was never added")))
     }
 
@@ -262,7 +258,7 @@ impl Model {
     }
 
     fn sent(&self, campaign: CampaignId) -> u64 {
-        self.sent[campaign as usize].load(SeqCst)
+        self.sent.get(campaign)
     }
 }
 
@@ -289,6 +285,7 @@ impl Floor {
         Window::until_now(self.0.at)
     }
 
+    #[inline]
     fn count(&self, campaign: CampaignId) -> u64 {
         self.0.counts[campaign as usize]
     }

@@ -1,7 +1,5 @@
 //! Checks of the state in which the edges end.
 
-use std::sync::atomic::Ordering::SeqCst;
-
 use serde::{Deserialize, Serialize};
 
 use super::{Floor, List, Model, Wrong};
@@ -64,10 +62,10 @@ impl Model {
     pub fn miscount(&self, counts: &[u64]) -> Miscount {
         let mut miscount = Miscount::default();
         let held_up = self.held_up.lock();
-        for (id, &count) in counts.iter().enumerate() {
-            let late: u64 = held_up.values().map(|counts| counts[id]).sum();
-            miscount.lost += (self.confirmed[id].load(SeqCst) + late).saturating_sub(count);
-            miscount.doubled += count.saturating_sub(self.sent[id].load(SeqCst));
+        for (id, &count) in (0..).zip(counts) {
+            let late: u64 = held_up.values().map(|counts| counts[id as usize]).sum();
+            miscount.lost += (self.confirmed.get(id) + late).saturating_sub(count);
+            miscount.doubled += count.saturating_sub(self.sent(id));
         }
         miscount
     }

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 pub(super) struct Bits(Vec<u64>);
 
 /// Only the words that have a bit, each with its place.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct SparseBits(Box<[(u32, u64)]>);
 
 impl Bits {
@@ -44,7 +44,22 @@ impl Bits {
     }
 
     pub fn add(&mut self, more: &SparseBits) {
-        more.0.iter().for_each(|&(place, word)| self.add_word(place, word));
+        let Some(&(last, word)) = more.0.last() else { return };
+        self.add_word(last, word);
+        let words = &mut self.0[..];
+        more.0.iter().for_each(|&(place, word)| words[place as usize] |= word);
+    }
+
+    /// Its least `count` numbers.
+    pub fn first(mut self, mut count: usize) -> Self {
+        for word in &mut self.0 {
+            while word.count_ones() as usize > count {
+                *word = if count == 0 { 0 } else { *word ^ 1 << word.ilog2() };
+            }
+            count -= word.count_ones() as usize;
+        }
+        self.trim();
+        self
     }
 
     /// The numbers that `other` lacks.
@@ -57,16 +72,23 @@ impl Bits {
 
     /// The numbers that only one of the two has.
     pub fn differences(&self, other: &Self) -> Vec<u32> {
-        [self.without(other), other.without(self)].iter().flat_map(Self::iter).collect()
+        let [shorter, longer] =
+            if self.0.len() < other.0.len() { [self, other] } else { [other, self] };
+        let mut either = longer.clone();
+        either.0.iter_mut().zip(&shorter.0).for_each(|(word, other)| *word ^= other);
+        either.iter().collect()
     }
 
     /// In ascending order.
     pub fn iter(&self) -> impl Iterator<Item = u32> {
-        (0..).step_by(64).zip(&self.0).flat_map(|(first, &word)| {
-            let nonzero = |rest: u64| (rest != 0).then_some(rest);
-            let rests =
-                std::iter::successors(nonzero(word), move |rest| nonzero(rest & (rest - 1)));
-            rests.map(move |rest| first + rest.trailing_zeros())
+        let (mut end, mut rest) = (0, 0_u64);
+        std::iter::from_fn(move || {
+            while rest == 0 {
+                (rest, end) = (*self.0.get(end)?, end + 1);
+            }
+            let number = 64 * (end as u32 - 1) + rest.trailing_zeros();
+            rest &= rest - 1;
+            Some(number)
         })
     }
 
@@ -124,6 +146,8 @@ mod tests {
             let mut added = Bits::from_iter([500]);
             added.add(&at_once.sparse());
             assert_eq!([&at_once, &added.without(&Bits::from_iter([500]))], [&one_by_one; 2]);
+            assert_eq!(at_once.clone().first(5), range.clone().take(5).collect());
+            assert_eq!(added.differences(&at_once), [500]);
             assert!(at_once.iter().eq(range));
         }
     }

@@ -16,10 +16,10 @@ use driftwood_protocol::download::spares;
 use parking_lot::Mutex;
 
 use super::{
-    bits::{Bits, digest},
+    bits::{Bits, SparseBits, digest},
     facts::{Bound, DotNumber, Known, Payload},
     memo::{Memo, Weigh},
-    merging::{Bundles, OpenedPart, Received},
+    merging::{Bundles, Received},
 };
 use crate::{
     load::model::List,
@@ -37,7 +37,7 @@ pub(super) struct Holding {
 /// The names of the payloads that a phone keeps although no row uses them. Clones share them.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Spares {
-    names: Arc<Vec<DotNumber>>,
+    names: Arc<SparseBits>,
     pub bytes: u32,
 }
 
@@ -45,10 +45,9 @@ pub(super) struct Spares {
 #[derive(Debug, Default)]
 pub struct Shelf {
     pub(super) bundles: Bundles,
-    pub(super) parts: Memo<OpenedPart>,
     rows: Memo<Rows>,
     bounds: Memo<Bits>,
-    spares: Memo<Vec<DotNumber>>,
+    spares: Memo<SparseBits>,
     listings: Memo<Listing>,
     /// The last of each that was worked out. Any other would give the same answers, more slowly.
     last_doomed: Mutex<Arc<Doomed>>,
@@ -124,10 +123,9 @@ impl Shelf {
             (&*holding.rows, plan.payload(0).len().max(1));
         let used_bytes = values.len() * payload_bytes;
         let unused = names.without(values).without(dead);
-        let names =
-            Vec::from_iter(unused.iter().take(spares::room_bytes(used_bytes) / payload_bytes));
+        let names = unused.first(spares::room_bytes(used_bytes) / payload_bytes);
         let bytes = (names.len() * payload_bytes) as u32;
-        Spares { names: self.spares.get_or(digest(&names), || names.clone()), bytes }
+        Spares { names: self.spares.get_or(digest(&names), || names.sparse()), bytes }
     }
 
     /// The campaigns that the phone would show.
@@ -160,7 +158,7 @@ impl Holding {
     /// The names of all the payloads that a phone with these `spares` has.
     pub fn names(&self, spares: &Spares) -> Bits {
         let mut names = self.rows.values.clone();
-        spares.names.iter().for_each(|&name| names.insert(name));
+        names.add(&spares.names);
         names
     }
 
@@ -255,11 +253,11 @@ impl Weigh for Bits {
     }
 }
 
-impl Weigh for Vec<DotNumber> {
+impl Weigh for SparseBits {
     const BUDGET_BYTES: usize = 16 << 20;
 
     fn bytes(&self) -> usize {
-        size_of_val(&self[..])
+        self.bytes()
     }
 }
 

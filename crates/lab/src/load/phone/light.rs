@@ -75,6 +75,8 @@ pub(super) struct Download {
     /// The pieces so far, and the floor from before the first of them.
     staged: Option<(Received, Floor)>,
     has_advanced: bool,
+    /// The step after the last part of a pack that is in `staged`, until `download_state` has moved past it.
+    merged_until: Option<Option<u16>>,
     /// In place of `staged`, for a slice. It has no floor until its first piece.
     slice: Option<(SliceDownload, Option<Floor>)>,
 }
@@ -208,7 +210,9 @@ impl Light {
                     };
                     watch.begin(Part::Pack);
                     let transfer = Transfer::new(run, attempt, &mut connection, &mut fetch, take);
-                    if !transfer.finish(cache.as_ref()).await? {
+                    let is_whole = transfer.finish(cache.as_ref()).await;
+                    download.end_pack(run, view, &fetch)?;
+                    if !is_whole? {
                         pack_chances -= 1;
                     }
                     watch.begin(Part::Phone);
@@ -309,6 +313,7 @@ impl Download {
             download_state: DownloadState::new(run.app.app.edition(run.app.ads), cursor),
             staged: None,
             has_advanced: false,
+            merged_until: None,
             slice: None,
         }
     }
@@ -362,7 +367,7 @@ impl Download {
         &mut self,
         run: &Run,
         sync: &PlannedSync,
-        view: &mut SavedView,
+        view: &SavedView,
         fetch: &mut Fetch,
         part: &[u8],
         floor: Floor,
@@ -370,14 +375,26 @@ impl Download {
         let sabotage = run.sabotage.filter(|_| sync.number > 0);
         let damaged = sabotage.and_then(|sabotage| sabotage.piece(sync.phone, part));
         let (request, part) = (self.download_state.request(), damaged.as_deref().unwrap_or(part));
-        let Some((piece, opened)) = open_part(run, sabotage, request, fetch, part)? else {
-            return Ok(false);
-        };
-        let piece = Piece::decode(request, &piece)?;
-        self.stage(view, floor).add(&opened.said);
-        match self.advance(run, view, &piece) {
+        let Some(said) = open_part(run, sabotage, request, fetch, part)? else { return Ok(false) };
+        self.stage(view, floor).add(&said);
+        let (next_step, before) = (fetch.skip(), self.merged_until);
+        // Each part must end at a later step than the last, and the first beyond the request's.
+        match before {
+            None => _ = Piece::decode(self.download_state.request(), &fetch.skipped(next_step))?,
+            Some(before) if next_step.is_none() || before < next_step => {}
+            Some(_) => return Err(DownloadError::Malformed.into()),
+        }
+        self.merged_until = Some(next_step);
+        Ok(true)
+    }
+
+    /// Moves past all the parts of a pack that have been merged, at once.
+    fn end_pack(&mut self, run: &Run, view: &mut SavedView, fetch: &Fetch) -> Result<(), Wrong> {
+        let Some(next_step) = self.merged_until.take() else { return Ok(()) };
+        let piece = fetch.skipped(next_step);
+        match self.advance(run, view, &Piece::decode(self.download_state.request(), &piece)?) {
             Some(_) => Err(Wrong("a pack ended a download, without its tail".into())),
-            None => Ok(true),
+            None => Ok(()),
         }
     }
 

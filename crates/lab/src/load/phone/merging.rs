@@ -1,13 +1,14 @@
 //! Merging a download's pieces into a light phone's copy of the view.
 //!
 //! Invariant: every byte of a piece is read and checked, or else hashed and found to be part of a
-//! bundle that was. Every byte of a pack is decrypted and read as a piece, or else compared with a
-//! part that was. What fails its checks is not remembered, so it fails each time.
+//! bundle that was. Every byte of a pack is decrypted and read as a piece, or else hashed and found
+//! to be a part that was, under the same key. What fails its checks is not remembered, so it fails each time.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use driftwood_protocol::download::{Bundle, Fetch, Field, Item, Part, Piece, Request};
+use driftwood_protocol::download::{
+    Bundle, DownloadError, Fetch, Field, Item, Part, Piece, Request,
+};
 
 use super::{
     bits::{Bits, SparseBits, digest},
@@ -28,15 +29,8 @@ pub(super) struct Received<Set = Bits> {
     pub shadows: Vec<(DotNumber, DotNumber)>,
 }
 
-/// What each bundle said.
+/// What each bundle said, and each part of a pack.
 pub(super) type Bundles = Memo<Received<SparseBits>>;
-
-/// A part of a pack that has passed its checks.
-#[derive(Debug)]
-pub(super) struct OpenedPart {
-    encrypted: Box<[u8]>,
-    pub said: Received<SparseBits>,
-}
 
 /// Reads and checks items.
 pub(super) struct Reader<'a> {
@@ -45,34 +39,28 @@ pub(super) struct Reader<'a> {
     sabotage: Option<Sabotage>,
 }
 
-/// Moves `fetch` past its next part, and gives a piece by which to advance, and what the part said.
-/// `None` if `part` is not that part.
+/// What the next part of `fetch` says. `None` if `part` is not that part.
 pub(super) fn open_part(
     run: &Run,
     sabotage: Option<Sabotage>,
     request: &Request,
-    fetch: &mut Fetch,
+    fetch: &Fetch,
     part: &[u8],
-) -> Result<Option<(Bytes, Arc<OpenedPart>)>, Wrong> {
-    let (memo, range) = (&run.shelf.parts, fetch.range());
-    let name = digest((fetch.id().0, range.start, fetch.part_hash(), sabotage.is_some()));
-    // Each phone decrypts the last part for itself, or a reply with the wrong key would pass.
-    let is_last = range.end - range.start == part.len() as u64;
-    if let Some(opened) = memo.get(name).filter(|opened| !is_last && *opened.encrypted == *part) {
-        return Ok(Some((fetch.skip(), opened)));
+) -> Result<Option<Arc<Received<SparseBits>>>, Wrong> {
+    // Unlike `digest`, this one finds the processor's wider instructions as it runs.
+    let content = twox_hash::XxHash3_128::oneshot(part);
+    let (memo, start) = (&run.shelf.bundles, fetch.range().start);
+    let name = digest((content, fetch.key(), start, fetch.part_hash(), sabotage.is_some()));
+    if let Some(said) = memo.get(name) {
+        return Ok(Some(said));
     }
-    let Ok(plain) = fetch.decrypt(part) else { return Ok(None) };
-    // So the last part is remembered by what it decrypts to.
-    let name = if is_last { digest((name, &plain)) } else { name };
-    if is_last && let Some(opened) = memo.get(name) {
-        return Ok(Some((fetch.skip(), opened)));
-    }
-    let piece = fetch.open(part)?;
+    let piece = match fetch.clone().open(part) {
+        Err(DownloadError::WrongPart) => return Ok(None),
+        piece => piece?,
+    };
     let mut said = Received::default();
     Reader::new(run, sabotage).merge(&Piece::decode(request, &piece)?, &mut said)?;
-    let encrypted = if is_last { Box::default() } else { part.into() };
-    let opened = Arc::new(OpenedPart { encrypted, said: said.sparse() });
-    Ok(Some((piece, memo.keep(name, opened))))
+    Ok(Some(memo.keep(name, Arc::new(said.sparse()))))
 }
 
 impl<'a> Reader<'a> {
@@ -149,14 +137,6 @@ impl Received {
         let [derivations, dead, values, bounds] =
             [self.derivations, self.dead, self.values, self.bounds].map(|set| set.sparse());
         Received { derivations, dead, values, bounds, shadows: self.shadows }
-    }
-}
-
-impl Weigh for OpenedPart {
-    const BUDGET_BYTES: usize = 512 << 20;
-
-    fn bytes(&self) -> usize {
-        self.encrypted.len() + self.said.bytes()
     }
 }
 

@@ -111,14 +111,9 @@ impl Outbox {
             campaigns.extend(&batch[batch.len().saturating_sub((end - base.seq) as usize)..]);
         }
         campaigns.truncate(fitting(&campaigns, run.app.limits));
-        delivery.end = run.packer.end(base, &campaigns);
-        Upload {
-            ledger,
-            nonce: writer.nonce,
-            base,
-            updates: run.packer.encode(&campaigns),
-            withdrawn: 0,
-        }
+        let (updates, span) = run.packer.encode_with_span(&campaigns);
+        delivery.end = run.packer.end(base, span);
+        Upload { ledger, nonce: writer.nonce, base, updates, withdrawn: 0 }
     }
 
     /// Whether the upload in flight is the delivery's last.

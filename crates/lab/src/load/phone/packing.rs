@@ -44,16 +44,27 @@ impl Packer {
         Self { tally, terms, tag, base: after(1, 0).wrapping_sub(after(0, 0)) }
     }
 
-    /// The place after `batch`, if it begins at `start`.
-    pub fn end(&self, start: Mark, batch: &[CampaignId]) -> Mark {
+    /// The place after a batch that has this `span`, if it begins at `start`.
+    pub fn end(&self, start: Mark, span: Mark) -> Mark {
+        let shifted = start.chain.wrapping_mul(self.base.wrapping_pow(span.seq as u32));
+        Mark { seq: start.seq + span.seq, chain: shifted.wrapping_add(span.chain) }
+    }
+
+    /// The place after `batch`, if it begins at 0.
+    fn span(&self, batch: &[CampaignId]) -> Mark {
         let next = |chain: u32, &id: &CampaignId| {
             chain.wrapping_mul(self.base).wrapping_add(self.terms[id as usize])
         };
-        Mark { seq: start.seq + batch.len() as u64, chain: batch.iter().fold(start.chain, next) }
+        Mark { seq: batch.len() as u64, chain: batch.iter().fold(0, next) }
     }
 
     /// The bytes of `batch`, which must fit in one: `Updates::COUNT_MAX` impressions of 20,000 campaigns.
     pub fn encode(&self, batch: &[CampaignId]) -> Bytes {
+        self.encode_with_span(batch).0
+    }
+
+    /// The same, with the place after it if it begins at 0.
+    pub fn encode_with_span(&self, batch: &[CampaignId]) -> (Bytes, Mark) {
         let (distinct, mut previous) = (Distinct::of(batch), 0);
         let gaps = Vec::from_iter(
             distinct.campaigns.iter().map(|&id| id - std::mem::replace(&mut previous, id)),
@@ -63,7 +74,7 @@ impl Packer {
             Vec::from_iter((!gaps.is_empty()).then_some((self.tally, Lane::Up, Keys::Gaps(gaps))));
         let head = Head {
             tag: self.tag,
-            span: self.end(Mark::default(), batch),
+            span: self.span(batch),
             groups,
             amounts_other_than_one: Vec::new(),
         };
@@ -80,7 +91,7 @@ impl Packer {
             }
         }
         bytes.extend_from_slice(&pending.to_le_bytes()[..bits.div_ceil(8) as usize]);
-        bytes.into()
+        (bytes.into(), head.span)
     }
 }
 
@@ -106,7 +117,7 @@ mod tests {
                     Updates::pack(&Vec::from_iter(batch.iter().map(|&id| impression(tally, id))));
                 let start = Mark { seq: 7, chain: rng.random() };
                 assert!(packer.encode(&batch) == packed.encode(), "{count} of {campaigns}");
-                assert_eq!(packer.end(start, &batch), packed.end(start));
+                assert_eq!(packer.end(start, packer.span(&batch)), packed.end(start));
             }
         }
     }

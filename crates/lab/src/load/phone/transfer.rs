@@ -9,12 +9,13 @@ use std::{
 };
 
 use driftwood_protocol::download::Fetch;
-use hyper::{StatusCode, Uri};
+use hyper::{StatusCode, Uri, body::Incoming};
 
 use super::{Attempt, SILENCE, Setback};
 use crate::load::{
-    https::{CallError, Connection, broken},
+    https::{CallError, Connection, Patience, broken},
     model::Wrong,
+    plain::PlainGet,
     run::Run,
 };
 
@@ -22,6 +23,9 @@ use crate::load::{
 const OUTAGE_MAX: Duration = Duration::from_secs(2);
 const RECONNECT_WAIT_FIRST: Duration = Duration::from_millis(50);
 const RECONNECT_WAIT_MAX: Duration = Duration::from_millis(200);
+
+/// Room for a few parts. With more, it would not stay in a core's cache.
+const HELD_BYTES: usize = 256 << 10;
 
 /// The download of one pack.
 pub(super) struct Transfer<'a, Take> {
@@ -44,6 +48,12 @@ enum Source<'a> {
     Cache(&'a Uri),
     Plain,
     Tls,
+}
+
+/// The rest of a pack, as it comes.
+enum Body<'a> {
+    Tls(&'a Connection, Incoming),
+    Plain(PlainGet),
 }
 
 /// Why a GET did not bring the rest of the pack.
@@ -116,63 +126,69 @@ impl<'a, Take: FnMut(&mut Fetch, &[u8]) -> Result<bool, Wrong>> Transfer<'a, Tak
             }
             _ => (run.cluster.folder().file().edges[attempt.edge].client.clone(), "/v1/packs"),
         };
-        let mut plain = None;
-        let connection = if source == Source::Tls {
+        let path = format!("{folder}/{}", fetch.id());
+        let (status, is_hit, mut body) = if source == Source::Tls {
             attempt.reconnect(run, self.tls).await?;
-            &mut *self.tls
-        } else if source == Source::Plain
-            && let Some(connection) = self.tls.leave_tls().await
-        {
-            plain.insert(connection)
+            let response = self.tls.get_from(&path, from).await?;
+            // To give up the pack would only ask more of an edge that is busy.
+            if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+                return Err(Failure::Fatal(self.tls.refusal(response).await?.into()));
+            }
+            (response.status(), false, Body::Tls(self.tls, response.into_body()))
         } else {
-            // Most syncs end with the pack, and an idle connection costs the edge memory meanwhile.
-            self.tls.hang_up();
-            plain.insert(Connection::plain(&address, SILENCE, attempt.link).await?)
+            let (socket, patience) = if source == Source::Plain
+                && let Some(left) = self.tls.leave_tls().await
+            {
+                left
+            } else {
+                // Most syncs end with the pack, and an idle connection costs the edge memory meanwhile.
+                self.tls.hang_up();
+                let patience = Patience { silence: SILENCE, link: attempt.link.clone() };
+                (Box::new(patience.open(&address).await?) as _, patience)
+            };
+            let answer = PlainGet::send(socket, patience, &address, &path, from).await?;
+            (answer.status, answer.is_cache_hit, Body::Plain(answer))
         };
-        let response = connection.get_from(&format!("{folder}/{}", fetch.id()), from).await?;
-        // To give up the pack would only ask more of an edge that is busy.
-        if source == Source::Tls && response.status() == StatusCode::SERVICE_UNAVAILABLE {
-            return Err(Failure::Fatal(connection.refusal(response).await?.into()));
-        }
-        let fitting = if from == 0 { StatusCode::OK } else { StatusCode::PARTIAL_CONTENT };
-        if response.status() != fitting {
+        if status != if from == 0 { StatusCode::OK } else { StatusCode::PARTIAL_CONTENT } {
             return Err(Failure::Unfit);
         }
-        let is_hit = response.headers().get("x-cache").is_some_and(|status| status == "HIT");
-        let mut body = response.into_body();
+        held.reserve_exact(HELD_BYTES.saturating_sub(held.len()));
         while fetch.part_bytes().is_some() {
-            let chunk = connection.next_chunk(&mut body).await?;
-            let chunk = chunk.ok_or_else(|| broken("a pack was cut short"))?;
+            let before = held.len();
+            body.read_onto(held).await?;
+            let count = (held.len() - before) as u64;
             self.last_byte_at = Instant::now();
             // No source adds to another's bytes, so that a wrong part is blamed on the right one.
-            if self.sender.replace(source) != Some(source) {
-                held.clear();
-            }
+            let is_new = self.sender.replace(source) != Some(source);
+            let mut rest = &held[if is_new { before } else { 0 }..];
             if source != Source::Tls {
-                attempt.link.meter.packs.fetch_add(chunk.len() as u64, Relaxed);
+                attempt.link.meter.packs.fetch_add(count, Relaxed);
             }
             if is_hit {
-                attempt.link.meter.cached.fetch_add(chunk.len() as u64, Relaxed);
+                attempt.link.meter.cached.fetch_add(count, Relaxed);
             }
-            let mut rest = &chunk[..];
-            while let Some(length) = fetch.part_bytes() {
-                let Some((end, after)) = rest.split_at_checked(length - held.len()) else {
-                    held.extend_from_slice(rest);
-                    break;
-                };
-                // A part that has come in one chunk needs no copy.
-                if !held.is_empty() {
-                    held.extend_from_slice(end);
-                }
-                let part = if held.is_empty() { end } else { &held[..] };
+            while let Some(part) = fetch.part_bytes().and_then(|length| rest.split_off(..length)) {
                 if !(self.take)(fetch, part).map_err(|wrong| Failure::Fatal(wrong.into()))? {
                     return Err(source.blame(fetch));
                 }
-                held.clear();
-                rest = after;
             }
+            let taken = held.len() - rest.len();
+            held.drain(..taken);
         }
         Ok(())
+    }
+}
+
+impl Body<'_> {
+    /// Appends the next bytes. A pack's end is known from its parts, so the body must not end first.
+    async fn read_onto(&mut self, bytes: &mut Vec<u8>) -> Result<(), CallError> {
+        let has_read = match self {
+            Self::Tls(connection, body) => {
+                connection.next_chunk(body).await?.map(|it| bytes.extend_from_slice(&it)).is_some()
+            }
+            Self::Plain(answer) => answer.read_onto(bytes).await? > 0,
+        };
+        if has_read { Ok(()) } else { Err(broken("a pack was cut short")) }
     }
 }
 

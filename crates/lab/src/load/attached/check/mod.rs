@@ -98,7 +98,8 @@ impl RunRecord {
             let destroyed = faults.iter().find(|fault| fault.destroys(machine));
             Part { share, history: None, destroyed_ms: destroyed.map(|fault| fault.over_ms) }
         };
-        let mut machines = Vec::from_iter((0..).zip(terms.shares(&plan, |_| true)).map(part));
+        let mut machines =
+            Vec::from_iter((0..).zip(terms.shares(&plan, 0..plan.phone_count())).map(part));
         for (history, path) in histories.into_iter().zip(&options.histories) {
             let is_of_this_run = history.header.terms == terms && history.start_ms == start_ms;
             ensure!(is_of_this_run, "{} is of another run than the first", path.display());
