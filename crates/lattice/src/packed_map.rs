@@ -4,6 +4,7 @@
 //! keeps the entries in short sorted arrays, each allocated to fit.
 //!
 //! Invariant: no chunk is empty or longer than `CHUNK_MAX`, and keys rise from each to the next.
+//! Each chunk has a copy of its first key beside it, so a search visits only one chunk.
 //! Cost: logarithmic to find a key; a change also shifts one chunk, and rarely the list of them.
 
 use std::{borrow::Borrow, fmt};
@@ -13,10 +14,16 @@ use thin_vec::ThinVec;
 /// A map in key order.
 #[derive(Clone)]
 pub struct PackedMap<K, V> {
-    chunks: ThinVec<ThinVec<(K, V)>>,
+    chunks: ThinVec<Chunk<K, V>>,
 }
 
-const CHUNK_MAX: usize = 64;
+#[derive(Clone)]
+struct Chunk<K, V> {
+    first: K,
+    entries: ThinVec<(K, V)>,
+}
+
+const CHUNK_MAX: usize = 128;
 
 /// A chunk, and a place in it or at its end.
 type Place = (usize, usize);
@@ -34,7 +41,7 @@ impl<K, V> PackedMap<K, V> {
 
     /// The entries, in order.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &(K, V)> {
-        self.chunks.iter().flatten()
+        self.chunks.iter().flat_map(|chunk| &chunk.entries)
     }
 
     /// The entries whose keys are `start` or greater, in order.
@@ -47,7 +54,11 @@ impl<K, V> PackedMap<K, V> {
         Q: Ord + ?Sized,
     {
         let (Ok((chunk, place)) | Err((chunk, place))) = self.find(start);
-        self.chunks[chunk..].iter().flatten().skip(place)
+        let (own, later) = match self.chunks[chunk..].split_first() {
+            Some((own, later)) => (&own.entries[place..], later),
+            None => (&[][..], &[][..]),
+        };
+        own.iter().chain(later.iter().flat_map(|chunk| &chunk.entries))
     }
 
     /// Where `key` is, or else where it belongs.
@@ -55,20 +66,30 @@ impl<K, V> PackedMap<K, V> {
     where
         K: Borrow<Q>,
     {
-        let Some(last) = self.chunks.last() else { return Err((0, 0)) };
-        if last[last.len() - 1].0.borrow() < key {
-            return Err((self.chunks.len() - 1, last.len()));
-        }
-        let chunk = self.chunks[1..].partition_point(|chunk| chunk[0].0.borrow() <= key);
-        let place = self.chunks[chunk].binary_search_by(|(other, _)| other.borrow().cmp(key));
+        let Some((last, earlier)) = self.chunks.split_last() else { return Err((0, 0)) };
+        // New keys mostly come in order, and are looked up while they are new.
+        let chunk = if earlier.is_empty() || last.first.borrow() <= key {
+            if last.entries[last.entries.len() - 1].0.borrow() < key {
+                return Err((earlier.len(), last.entries.len()));
+            }
+            earlier.len()
+        } else {
+            earlier[1..].partition_point(|chunk| chunk.first.borrow() <= key)
+        };
+        let place = self.chunks[chunk].entries.binary_search_by(|it| it.0.borrow().cmp(key));
         place.map(|place| (chunk, place)).map_err(|place| (chunk, place))
     }
+}
 
+impl<K: Ord + Clone, V> PackedMap<K, V> {
     fn insert_at(&mut self, (chunk, place): Place, entry: (K, V)) {
         if self.chunks.is_empty() {
-            self.chunks = ThinVec::from([ThinVec::with_capacity(2)]);
+            let (first, entries) = (entry.0.clone(), ThinVec::with_capacity(2));
+            self.chunks = ThinVec::from([Chunk { first, entries }]);
+        } else if place == 0 {
+            self.chunks[chunk].first = entry.0.clone();
         }
-        let entries = &mut self.chunks[chunk];
+        let entries = &mut self.chunks[chunk].entries;
         if entries.len() == entries.capacity() {
             entries.reserve_exact((entries.len() / 2).clamp(2, CHUNK_MAX / 8));
         }
@@ -77,31 +98,34 @@ impl<K, V> PackedMap<K, V> {
             // A key at the very end probably has more behind it: leave this chunk full.
             let later = entries.split_off(if place == CHUNK_MAX { place } else { CHUNK_MAX / 2 });
             entries.shrink_to_fit();
-            self.chunks.insert(chunk + 1, later);
+            self.chunks.insert(chunk + 1, Chunk { first: later[0].0.clone(), entries: later });
         }
     }
 
     fn remove_at(&mut self, (chunk, place): Place) -> V {
-        let entries = &mut self.chunks[chunk];
+        let Chunk { first, entries } = &mut self.chunks[chunk];
         let (_, value) = entries.remove(place);
         if entries.is_empty() {
             self.chunks.remove(chunk);
-        } else if entries.capacity() - entries.len() > CHUNK_MAX / 4 {
+            return value;
+        }
+        if place == 0 {
+            first.clone_from(&entries[0].0);
+        }
+        if entries.capacity() - entries.len() > CHUNK_MAX / 4 {
             entries.shrink_to_fit();
         }
         value
     }
-}
 
-impl<K: Ord, V> PackedMap<K, V> {
     /// The value under `key`.
     pub fn get(&self, key: &K) -> Option<&V> {
-        self.find(key).ok().map(|(chunk, place)| &self.chunks[chunk][place].1)
+        self.find(key).ok().map(|(chunk, place)| &self.chunks[chunk].entries[place].1)
     }
 
     /// The value under `key`, to be changed.
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.find(key).ok().map(|(chunk, place)| &mut self.chunks[chunk][place].1)
+        self.find(key).ok().map(|(chunk, place)| &mut self.chunks[chunk].entries[place].1)
     }
 
     /// The value under `key`, which is `value` if there was none.
@@ -110,10 +134,10 @@ impl<K: Ord, V> PackedMap<K, V> {
             self.insert_at((chunk, place), (key, value));
             // A split may have moved it to the next chunk.
             place
-                .checked_sub(self.chunks[chunk].len())
+                .checked_sub(self.chunks[chunk].entries.len())
                 .map_or((chunk, place), |past| (chunk + 1, past))
         });
-        &mut self.chunks[chunk][place].1
+        &mut self.chunks[chunk].entries[place].1
     }
 
     /// Replaces the value under `key`, or the lack of one, by what `change` makes of it. `change` is
@@ -122,13 +146,14 @@ impl<K: Ord, V> PackedMap<K, V> {
         let found = self.find(&key);
         let (Ok((chunk, place)) | Err((chunk, place))) = found;
         let (earlier, later) = self.chunks.split_at(chunk);
-        let (before, rest) = later.first().map_or((&[][..], &[][..]), |own| own.split_at(place));
-        let before = before.last().or_else(|| earlier.last()?.last());
-        let mut rest = rest.iter().chain(later.iter().skip(1).flatten());
+        let (before, rest) =
+            later.first().map_or((&[][..], &[][..]), |own| own.entries.split_at(place));
+        let before = before.last().or_else(|| earlier.last()?.entries.last());
+        let mut rest = rest.iter().chain(later.iter().skip(1).flat_map(|it| &it.entries));
         let old = if found.is_ok() { rest.next() } else { None };
         let beside = [before, rest.next()].map(|entry| entry.map(|(key, _)| key));
         match (change(old.map(|(_, value)| value), beside), found.is_ok()) {
-            (Some(value), true) => self.chunks[chunk][place].1 = value,
+            (Some(value), true) => self.chunks[chunk].entries[place].1 = value,
             (Some(value), false) => self.insert_at((chunk, place), (key, value)),
             (None, true) => _ = self.remove_at((chunk, place)),
             (None, false) => {}

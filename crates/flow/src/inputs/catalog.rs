@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use driftwood_lattice::{
-    Actor, Dot, DotSet, Lattice,
+    Actor, Dot, DotRun, DotSet, Lattice,
     table::{Cell, ColumnId, Record, Table, Transition},
 };
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,9 @@ impl PageStart {
 
 /// About what a value takes in a page besides its text: a number, or its share of the row's dots.
 const VALUE_BYTES: usize = 12;
+
+/// Stepping over so many dots costs less than a search.
+const NEAR_DOTS: u64 = 16;
 
 static EMPTY: Table<Row> = Table::new();
 
@@ -137,11 +140,18 @@ impl Catalog {
         self.merge(&Self::from_parts(removed_dots, DotSet::default()));
     }
 
-    /// The live cells, each with its dot, of the rows whose presence dots are in `support`.
+    /// The live cells, each with its dot, of the rows whose presence dots are in `support`, which is in order.
     pub fn cells_under(&self, support: &[Dot]) -> impl Iterator<Item = (Dot, &Value)> {
-        let places =
-            self.tables.values().flat_map(|table| support.iter().map(move |&dot| (table, dot)));
-        let rows = places.filter_map(|(table, dot)| Some((table, dot, table.incarnation(dot)?)));
+        // A row's cells mostly have the dots just after its own, so one search serves them all.
+        let neighbours =
+            support.chunk_by(|a, b| a.actor == b.actor && b.seq.abs_diff(a.seq) <= NEAR_DOTS);
+        let rows = self.tables.values().flat_map(move |table| {
+            neighbours.clone().flat_map(move |dots| {
+                let run = DotRun { last: dots[dots.len() - 1].seq, ..dots[0].into() };
+                let rows = table.incarnations_within(run).filter(|it| dots.contains(&it.0));
+                rows.map(move |(presence, incarnation)| (table, presence, incarnation))
+            })
+        });
         rows.flat_map(|(table, presence, incarnation)| {
             let cells =
                 incarnation.columns().zip(&incarnation.row()[table.key_len().unwrap_or(0)..]);

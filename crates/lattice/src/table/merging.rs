@@ -137,7 +137,13 @@ impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
     }
 
     fn bury(&mut self, run: DotRun) {
-        if !self.table.dead.contains_run(run) {
+        // Most are one cell, which is either dead already or wholly new.
+        if run.first == run.last {
+            if self.table.dead.insert_run(run) {
+                self.merged.died.insert_run(run);
+                self.merged.changed = true;
+            }
+        } else if !self.table.dead.contains_run(run) {
             for fresh in DotSet::from_iter([run]).difference(&self.table.dead).runs() {
                 self.merged.died.insert_run(fresh);
             }

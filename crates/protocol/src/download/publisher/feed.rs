@@ -152,29 +152,39 @@ impl Feed {
             );
         }
         births.sort_by_key(|&(newest, ..)| newest);
-        let mut values = Vec::new();
+        let (mut values, mut resting) = (Vec::new(), Vec::new());
         for (newest, carrier, born) in births {
             let support = born.support.dots();
             let cells = || catalog.cells_under(&support);
             let record = self.codebook.derivation(carrier, &born.row, &support, cells);
             values.extend(record.named.iter().map(|&(index, value)| (support[index], value)));
-            self.add_row(&record, &support, newest);
+            self.add_row(&record, &support, newest, &mut resting);
         }
         values.sort_by_key(|&(name, _)| name);
         values.into_iter().for_each(|(name, value)| self.add_value(name, value));
         for &(loser, winner) in delta.shadows() {
             let record = self.codebook.shadow(loser, winner);
-            self.add_row(&record, &[loser, winner], newest(&[loser, winner]));
+            self.add_row(&record, &[loser, winner], newest(&[loser, winner]), &mut resting);
         }
+        // In order, each lands beside the last, and after a start at the very end.
+        resting.sort_unstable();
+        resting.into_iter().for_each(|key| _ = self.resting.get_or_insert(key, ()));
     }
 
-    fn add_row(&mut self, record: &EncodedRecord<'_>, support: &[Dot], newest: Dot) {
+    /// The caller must move the row's keys from `resting` to [`Self::resting`].
+    fn add_row(
+        &mut self,
+        record: &EncodedRecord<'_>,
+        support: &[Dot],
+        newest: Dot,
+        resting: &mut Vec<(Block, u64)>,
+    ) {
         self.tick += 1;
         let is_name = |index: &usize| record.named.iter().any(|(name, _)| name == index);
         let names = record.named.iter().map(|&(index, _)| index);
         let order = names.chain((0..support.len()).filter(|index| !is_name(index)));
         let dots: SmallVec<[_; 8]> = order.map(|index| self.number(support[index])).collect();
-        blocks(&dots).for_each(|block| _ = self.resting.get_or_insert((block, self.tick), ()));
+        resting.extend(blocks(&dots).map(|block| (block, self.tick)));
         let (newest, names) = (self.number(newest), Names(record.named.len() as u16));
         self.rows.push(self.tick, hash(support), record, &dots, newest, names);
     }

@@ -245,6 +245,7 @@ impl Edits {
         let mut delta = delta.map_err(|error| Refusal::Invalid(error.to_string()))?;
         let mut rests_on = self.removals.unlisted().clone();
         let (mut removed_dots, mut removed) = (BTreeMap::<RelationId, DotSet>::new(), Vec::new());
+        let mut updated = Vec::new();
         for edit in edits {
             let table = edit.table();
             let key = match edit {
@@ -258,7 +259,7 @@ impl Edits {
             if let Edit::Update { .. } = edit {
                 // A removed row could hide the updated one. But to repeat its removal could leave
                 // the key with no row at all, so the update waits for the edit that removed it.
-                rests_on.extend(rows.chain(removals.map(|removal| removal.edit)));
+                updated.extend(rows.chain(removals.map(|removal| removal.edit)));
                 continue;
             }
             let rows = DotSet::from_iter(rows.chain(removals.map(|removal| removal.row)));
@@ -269,6 +270,7 @@ impl Edits {
                 removed.push(Removed { table, key, rows });
             }
         }
+        rests_on.merge(&DotSet::from_iter(updated));
         removed_dots.into_iter().for_each(|(table, dead)| delta.repeat_deaths(table, dead));
         let plain = stored::encode(&delta);
         // Without the list, later stamps only wait for this one more often. So it refuses no write.
