@@ -345,8 +345,8 @@ impl Device {
             let Some(at) = deliveries.due.iter().position(is_its_own) else { continue };
             let delivery = &mut deliveries.due[at];
             deliveries.has_declined |= !declined.is_empty();
-            if follows && delivery.next != upload.base.seq {
-                // The receipt before this one has sent the delivery elsewhere.
+            if follows && delivery.next < upload.base.seq {
+                // The receipt before this one has sent the delivery back.
                 continue;
             }
             if delivery.is_trial {
