@@ -88,7 +88,8 @@ impl World {
             let mut lost = if is_late { self.lost_unfounded_ledgers() } else { Ledgers::new() };
             lost.extend(self.record.sealed);
             let agreed = self.judge_edges(&lost);
-            agreement = self.judge_current_phones(agreement, agreed.as_ref().ok())?;
+            let for_phones = agreed.as_ref().ok().filter(|it| !self.keeps_a_loss_from_phones(it));
+            agreement = self.judge_current_phones(agreement, for_phones)?;
             match agreed.and_then(|it| self.judge_phones(&it, round, &lost)) {
                 Ok(()) if is_reconciled => return Ok(lost),
                 Ok(()) => ensure!(!is_late, "30 s after healing, the last file is not in force"),
@@ -158,6 +159,17 @@ impl World {
         self.judge_totals(&edges, &reading)?;
         let version = edges[0].charter().versions.current().map(|it| it.id());
         Ok(Agreement { since: self.now, reading, version })
+    }
+
+    /// Whether edges show their own readers a total that has outlived its writes, and that they do not share yet.
+    /// No phone is sent that until a roll call has sought the writes. In the end each must have it all the same.
+    fn keeps_a_loss_from_phones(&self, Agreement { reading, .. }: &Agreement) -> bool {
+        let outlived = self.record.claims.iter().filter(|it| self.record.may_be_outlived(it));
+        let places = BTreeSet::from_iter(outlived.filter_map(|it| it.effect.place()));
+        self.layout.edges().filter_map(|it| self.edge(it)).any(|edge| {
+            let shared = reading.shared_by(edge);
+            places.iter().any(|&place| shared.level(place) != reading.level(place))
+        })
     }
 
     /// A phone gets no second try: if its sync began after the edges had come to agree, and it was
