@@ -1,5 +1,7 @@
 # Model-checking the ledger
 
+**Since then** keepers send [receipts](what-a-batch-costs.md#receipts) unasked, and for those the rule that an answer echoes its session is needed again.
+
 **Overturned in part:** the model's marks are now sets, since writes [count in any order](whole-writes.md). No history of it then needs the two rules about sessions, which guarded batches behind gaps. They stay, so that a folded batch has three copies. The model has no clones.
 
 `cargo test -p driftwood-protocol --test ledger -- --nocapture` visits every history of one small

@@ -106,6 +106,27 @@ fn an_answer_from_a_run_that_has_ended_loses_nothing() {
     }
 }
 
+fn with_receipts(ledger: Ledger) -> Ledger {
+    Ledger { receipts: true, delays: true, ..ledger }
+}
+
+#[test]
+fn late_receipts_lose_nothing() {
+    holds(with_receipts(Ledger::new(ONE_BATCH, 2)));
+    holds(with_receipts(Ledger::new(IN_SEQUENCE, 1)));
+}
+
+#[test]
+fn late_receipts_lose_nothing_in_a_pact() {
+    holds(with_receipts(with_pacts(ONE_BATCH, 0)));
+}
+
+/// Unlike an answer, a receipt may be for a batch that its receiver got only after a wiped sender had covered it.
+#[test]
+fn a_receipt_from_a_run_that_has_ended_must_not_count() {
+    breaks(WHOLE, Rule::EchoSession, with_receipts(Ledger::new(ONE_BATCH, 1)));
+}
+
 #[test]
 fn a_keeper_must_await_its_mates_unfolded_batches() {
     breaks(WHOLE, Rule::AwaitUnfolded, Ledger::new(ONE_BATCH, 1));

@@ -21,6 +21,8 @@ pub struct Ledger {
     /// Kills, power losses, wipes and old disks, in all.
     pub faults: u8,
     pub delays: bool,
+    /// A keeper may answer unasked, for a batch that has yet to reach its mate.
+    pub receipts: bool,
     /// Any two keepers may make a pact at any time. One disk at a time may then be bad.
     pub pacts: bool,
     pub without: Option<Rule>,
@@ -88,7 +90,7 @@ impl Answer {
 
 impl Ledger {
     pub fn new(batches: &'static [Batch], faults: u8) -> Self {
-        Self { batches, faults, delays: false, pacts: false, without: None }
+        Self { batches, faults, delays: false, receipts: false, pacts: false, without: None }
     }
 
     pub fn has(&self, rule: Rule) -> bool {
@@ -99,11 +101,13 @@ impl Ledger {
         self.batches.iter().enumerate().map(|(at, &batch)| (1 << at, batch))
     }
 
-    /// What the mate would answer to the questions that the keeper may ask now.
+    /// What the mate would answer to the questions that the keeper may ask now, and its receipts.
     fn answers(&self, state: &State, link: Link) -> Vec<Answer> {
         let (asker, mate) = (&state.keepers[link.0], &state.keepers[seat(link)]);
         let applied = mate.applied(self);
-        let counted = asker.held(self).filter(|(_, batch)| covers(applied, batch.marks()));
+        let named = asker.pending | if self.receipts { mate.pending } else { 0 };
+        let counted = self.batches().filter(|(bit, _)| named & bit != 0);
+        let counted = counted.filter(|(_, batch)| covers(applied, batch.marks()));
         let counted = counted.filter(|_| mate.gives_evidence_to(reverse(link).1, self));
         let mut answers = Vec::from_iter(counted.map(|(bit, _)| Answer::Have(link, bit)));
         if self.pacts || asker.mates[link.1].cover != Cover::Covered {

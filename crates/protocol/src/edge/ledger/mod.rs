@@ -6,8 +6,8 @@
 //! keepers. Only then is it dropped. While one keeper is silent, the other two may make a
 //! [`pact`](recovery::pact), and fold without it.
 //!
-//! Invariant: a keeper folds only on its own evidence, which is each mate's answer, in the
-//! current session, to a question about that very batch.
+//! Invariant: a keeper folds only on its own evidence, which is each mate's word about that very
+//! batch, in the current session.
 
 mod book;
 mod closing;
@@ -48,6 +48,7 @@ use replication::backlog_age::Arrivals;
 use replication::copying::Recopy;
 pub(super) use replication::exchange::{Holding, Offered};
 use replication::merging::Merging;
+use replication::receipts::Receipts;
 use replication::retry_queue::{RetryKind, RetryQueue};
 use state::{Event, Keeper, Pact, Past, Pledge};
 use visibility::barrier::Barrier;
@@ -99,6 +100,7 @@ pub(super) struct Ledgers {
     recopies: VecDeque<Recopy>,
     /// What the next flush will send.
     offers: BTreeMap<EdgeId, Vec<Offered>>,
+    receipts: Receipts,
     /// Until when some keeper of each ledger is known to be taking batches.
     served_until: BTreeMap<LedgerId, Millis>,
     /// Others' ledgers whose keepers last said that all three disks were lost.
@@ -306,8 +308,8 @@ impl Ledgers {
         forked
     }
 
-    /// The first keeper to get a batch sends it to its mates. The others tell each other at once that
-    /// they have it, since their totals wait for that, and ask about it later.
+    /// The first keeper to get a batch sends it to its mates. Each keeper gives the others a
+    /// [receipt](replication::receipts), and asks later if it has had none from them.
     fn pass_on(&mut self, batch: &Batch, from: Option<EdgeId>, io: &mut Io) {
         let mates = &self.books[&batch.id.ledger].mates;
         let is_first = from.is_none_or(|from| !mates.contains(&from));
@@ -323,9 +325,10 @@ impl Ledgers {
             if is_first && may_hear && !io.links.is_clogged(mate, io.now) {
                 retry_queue.note_sent(batch.id, batch.bytes(), io.now);
                 self.offers.entry(mate).or_default().extend(offer);
+                self.receipts.owe(mate, batch.id, true);
             } else {
                 if !is_first && may_hear && from != Some(mate) {
-                    self.offers.entry(mate).or_default().push(Offered::Held(batch.id));
+                    self.receipts.owe(mate, batch.id, false);
                 }
                 // On a grid, so that many questions share a message.
                 retry_queue.plan(
@@ -401,6 +404,7 @@ impl Ledgers {
     /// A peer has started again, perhaps without its disk: forgets what it said, and asks afresh.
     pub fn on_new_session(&mut self, peer: EdgeId, now: Millis) {
         self.arrivals_before_run.insert(peer, self.pending.arrivals);
+        self.receipts.forget(peer);
         self.given_up.values_mut().for_each(|it| _ = it.checks.remove(&peer));
         if self.layout.is_retired(self.me) {
             Vec::from_iter(self.pending.ids())

@@ -107,6 +107,7 @@ impl Ledgers {
         tree: &mut Tree,
         io: &mut Io,
     ) {
+        self.receipts.note_question(from, session);
         let mut holdings = Vec::new();
         for holding in offers
             .iter()
@@ -161,6 +162,20 @@ impl Ledgers {
                 (batch.id, forked, totals)
             }
         };
+        self.note_holder(from, id, io);
+        self.note_copy(id, tree, io.disk);
+        Some(Holding { in_doubt, totals, ..self.holding(from, id, forked, tree, io) })
+    }
+
+    /// The answer to the question `from` an edge whether this one has a batch.
+    pub(super) fn holding(
+        &self,
+        from: EdgeId,
+        id: BatchId,
+        forked: bool,
+        tree: &Tree,
+        io: &mut Io,
+    ) -> Holding {
         let standing = self.standing(id, forked);
         let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
         // A clone may have sent another body under the stamps of a device's batch.
@@ -170,8 +185,6 @@ impl Ledgers {
         let is_unspooled = (self.books.get(&id.ledger))
             .is_some_and(|it| !it.unspooled(id, &tree.cells, io.disk).is_empty());
         let on_disk = on_disk && !is_unspooled;
-        self.note_holder(from, id, io);
-        self.note_copy(id, tree, io.disk);
         // A carrier may be the third disk of what fewer than three keepers have folded.
         let is_carrier = !self.is_keeper(from, id.ledger) && !self.layout.is_retired(from);
         let book = self.books.get(&id.ledger);
@@ -185,7 +198,7 @@ impl Ledgers {
             is_counted && on_disk && book.is_some_and(|book| book.gives_evidence_to(from));
         let is_unpublished = book.is_some_and(|book| !book.is_publishing());
         let is_destroyed = self.is_destroyed(id.ledger);
-        Some(Holding {
+        Holding {
             id,
             on_disk,
             standing,
@@ -195,9 +208,9 @@ impl Ledgers {
             admissions: self.admissions(from, id, is_evidence),
             is_destroyed,
             is_unpublished,
-            in_doubt,
-            totals,
-        })
+            in_doubt: Runs::default(),
+            totals: None,
+        }
     }
 
     pub fn on_have(
@@ -372,6 +385,7 @@ impl Ledgers {
         self.run_retries(io);
         self.find_stand_ins(io);
         self.find_third_disks(io);
+        let receipts = self.make_receipts(tree, io);
         for (to, offers) in std::mem::take(&mut self.offers) {
             let mut offers = offers.into_iter().peekable();
             while offers.peek().is_some() {
@@ -383,6 +397,8 @@ impl Ledgers {
                 io.send(to, Message::Offer(io.links.session(to), message));
             }
         }
+        // They follow the offers, since a mate has no use for the receipt of a batch that it lacks.
+        receipts.into_iter().for_each(|(mate, message)| io.send(mate, message));
         for book in self.books.values_mut() {
             book.recent.forget_old(io.now);
             book.refill.poll(&book.mates, io);

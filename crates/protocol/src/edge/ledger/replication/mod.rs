@@ -7,4 +7,5 @@ pub(super) mod draining;
 pub(super) mod exchange;
 pub(super) mod merging;
 mod paging;
+pub(super) mod receipts;
 pub(super) mod retry_queue;
