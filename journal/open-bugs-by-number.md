@@ -52,7 +52,6 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 - The simulator's random histories make no commits in order, and since edges start on an assumed file, none has a wiped edge that kept its rules. A review of the changed tests called the second weaker.
 - `phone-carries-an-edit-past-its-token` accepts a sync whether or not it is current, and the script of an early total over HTTP wipes at 1,000 ms, where it did at 300. The same review asks for both back.
 - A history with two lost disks, in which a list lacked a safe count, did not show again in about 1,650. It is not reproduced, and so not known to be fixed.
-- The story of a ledger that is lost before it has published now expects a restored backup to be in doubt. A check agreed, and asks for the old assertion with the witness on another volume, and for no reset. It also notes that this doubt keeps later syncs from being safe until it is discarded.
 - The operator of a phone's random life no longer waits for "safe", since an edge withheld that for minutes in two seeds. That is untraced, and the change has had no check.
 - A device's write now takes a second fsync, whose cost has not been measured.
 - A new test of a healing's cost failed once detours were merged, at 6.4 whole vectors an edge where it allowed five. It was left out, and is no expected failure.

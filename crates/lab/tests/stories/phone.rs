@@ -58,6 +58,15 @@ impl Phone {
         Self::new(home, self.profile.clone(), &[])
     }
 
+    /// Restarts it with a new witness, in `folder`.
+    pub fn move_witness(&mut self, folder: &Path) {
+        self.device.close();
+        fs::create_dir_all(folder).unwrap();
+        fs::remove_dir_all(self.home.join("witness")).unwrap();
+        std::os::unix::fs::symlink(folder, self.home.join("witness")).unwrap();
+        self.restart();
+    }
+
     /// Records impressions, as one update.
     pub fn add(&mut self, campaign: i64, amount: i64) {
         self.device.add("impressions", campaign, amount).unwrap();

@@ -76,6 +76,11 @@ impl Scene {
         phone
     }
 
+    /// A path that is not on the phones' volume.
+    pub fn other_volume(&self, name: &str) -> std::path::PathBuf {
+        self.scratch.witness(name)
+    }
+
     /// A new device of ledger `home`.
     pub fn device(&self, role: &str, home: u16, subscriptions: &[&str]) -> Phone {
         let name = format!("phone-{}", self.phones.replace(self.phones.get() + 1));

@@ -166,10 +166,22 @@ fn fold_unheard(scene: &mut Scene, phone: &mut Phone) {
 
 #[test]
 fn a_ledger_that_is_lost_before_it_has_published_counts_on_with_or_without_a_seal() {
+    lose_before_publishing(true);
+}
+
+#[test]
+fn a_backup_that_may_have_gone_back_unnoticed_doubts_what_it_brings_to_such_a_ledger() {
+    lose_before_publishing(false);
+}
+
+fn lose_before_publishing(is_witness_apart: bool) {
     for is_sealed in [false, true] {
         let mut scene = Scene::new(6);
         let mut phone = scene.phone_with(1, 3);
         let mut backup = phone.copy("backup");
+        if is_witness_apart {
+            backup.move_witness(&scene.other_volume("backup"));
+        }
         fold_unheard(&mut scene, &mut phone);
         scene.wipe(&[A, B, C]);
         scene.heal();
@@ -180,14 +192,15 @@ fn a_ledger_that_is_lost_before_it_has_published_counts_on_with_or_without_a_sea
         drain(&mut phone, D);
         scene.await_count(&scene.edges(), 1, 7);
         // The backup has what the ledger has lost, and that counts. But its original has written on,
-        // so no hash shows the backup that the counted write is its own, so it reports a doubt.
-        assert!(!settle(&mut backup, B));
-        assert_eq!(backup.device.status().unwrap().in_doubt, 1);
+        // so no hash shows that the counted write is its own. That matters if a snapshot could have fooled it.
+        assert_eq!(settle(&mut backup, B), is_witness_apart);
+        assert_eq!(backup.device.status().unwrap().in_doubt, u64::from(!is_witness_apart));
         scene.await_count(&scene.edges(), 1, 10);
         backup.add(1, 1);
         backup.sync_fully(B);
         scene.await_count(&scene.edges(), 1, 11);
         assert_count_stays(&scene, 11);
+        assert_eq!(backup.resets, 0, "all that it has shown has counted");
     }
 }
 
