@@ -6,7 +6,7 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 |---|---|---|---|
 | 1 to 10, 15, 18, 19: "current" | 1, 5 to 10, 15, 18. 2 is forced | 19 | [current](bugs/current-while-lacking-counts.md) |
 | 3, 4, 11 to 14, 16, 17, 81, 82: sums, and the stall | 11, and 16 at its own load. The restated promises end 3, 4, 13, 14, 81 and 82 | 12; 17, which [now has a test](bugs/starved-edges.md) | [promises](fewer-promises-about-counts.md), [late edges](doing-less-when-late.md), [healings](what-a-healing-costs.md) |
-| 20 to 26: a write lacks its past | 20, for new files; 21 for a batch that the edge has taken; 24 for reads and plain writes | 22, 23, 25 and 26 were not begun. 24 for stamps | [files](bugs/files-and-copies.md) |
+| 20 to 26: a write lacks its past | 20, for new files; 21 for a batch that the edge has taken; 24 for reads and plain writes; 26 for any one file | 22, 23 and 25 were not begun. 24 for stamps, and 26 for long rivals | [files](bugs/files-and-copies.md) |
 | 27 to 35: SQL files | 27 to 32 | 33 to 35 | the same |
 | 36 to 47: clocks and connectors | 37, 38, 40, 41, 43 to 47; 36 and 42 are reported. What no edge can measure of 37 is forced | | [connectors](connectors-that-guessed.md) |
 | 39, 48 to 56, 66, 67: phones | 48 to 54; 39 within a boot; 66 and 67 for copied files and booted images; 67 for unseen rollbacks, whose loss is forced; 20 and 74 for phones | 55, 56; 67 for a running clone | [phones](bugs/what-a-phone-keeps.md), [going back](bugs/phones-that-go-back.md) |

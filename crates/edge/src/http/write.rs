@@ -194,9 +194,9 @@ impl Pinned {
         if self.app.may_write_tables(&caller.role) { BULK_BYTES } else { TALLIES_BYTES }
     }
 
-    /// A stamp holds each key twice, in base64.
+    /// A stamp holds each key twice, and perhaps the SQL files, in base64.
     fn commit_limit_bytes(&self, caller: &Caller) -> usize {
-        BULK_BYTES.min(3 * self.write_limit_bytes(caller))
+        BULK_BYTES.min(3 * self.write_limit_bytes(caller) + Stamp::FILES_BYTES_MAX * 4 / 3)
     }
 
     fn writes(

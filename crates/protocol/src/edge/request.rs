@@ -169,6 +169,8 @@ impl Stamp {
     pub const EDIT_BYTES_MAX: usize = 8 << 20;
     /// The same for other edits, which travel in pieces.
     pub const PLAIN_EDIT_BYTES_MAX: usize = 16 << 20;
+    /// The most that it carries of SQL files: the longest that compiles, and what is kept of those before.
+    pub const FILES_BYTES_MAX: usize = (1 << 20) + (256 << 10);
     /// Abandoned stamps leave gaps in the set of edits, which must not make later stamps too long to commit.
     pub(crate) const SEEN_BYTES_MAX: usize = 512 << 10;
 

@@ -493,15 +493,35 @@ fn a_cut_off_edge_takes_a_stamp_for_a_variable_that_it_lacks() {
     }
 }
 
+/// A file of as many bytes as any may have.
+fn longest_with(more: &str) -> Arc<App> {
+    let padding = (1 << 20) - APP.source().len() - more.len();
+    file("", "", &format!("{more}\n--{}", "x".repeat(padding - 3)))
+}
+
 #[test]
-#[should_panic(expected = "an add is refused for want of a network")]
-fn known_issue_a_cut_off_edge_refuses_a_stamp_whose_file_is_long() {
-    let sql = format!("{CLICKS}\n-- {}", "x".repeat(256 << 10));
-    let (mut cluster, app) = (Cluster::with_campaigns(), file("-- Pinecrest", "--", &sql));
+fn a_cut_off_edge_takes_a_stamp_however_long_its_file_is() {
+    let (mut cluster, app) = (Cluster::with_campaigns(), longest_with(CLICKS));
     cluster.cut_off.insert(2);
     cluster.apply(0, app.clone());
     let add = Write::Tally(app.find("clicks").unwrap(), 1.into(), TallyOp::Add(1));
     let commit = prepared(&mut cluster, vec![add]);
+    cluster.try_ask(2, commit).expect("an add is refused for want of a network");
+    assert_eq!(cluster.edge(2).replica().level(app.find("clicks").unwrap(), &1.into()).up, 1);
+}
+
+#[test]
+#[should_panic(expected = "an add is refused for want of a network")]
+fn known_issue_a_cut_off_edge_refuses_a_stamp_from_under_two_long_files() {
+    let mut cluster = Cluster::with_campaigns();
+    cluster.cut_off.extend([1, 2]);
+    cluster.apply(0, longest_with(CLICKS));
+    cluster.apply(1, longest_with(&CLICKS.replace("clicks", "taps")));
+    cluster.cut_off.remove(&1);
+    cluster.run(10_000);
+    let app = cluster.versions(0).current().unwrap().app;
+    let tally = app.find("clicks").or(app.find("taps")).unwrap();
+    let commit = prepared(&mut cluster, vec![Write::Tally(tally, 1.into(), TallyOp::Add(1))]);
     cluster.try_ask(2, commit).expect("an add is refused for want of a network");
 }
 

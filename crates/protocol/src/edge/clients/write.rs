@@ -142,7 +142,11 @@ pub(super) fn stamp(
         let written = edits.iter().map(Edit::table).chain(updates.iter().map(|it| it.cell.tally));
         let digest = |id| state.edits.latest.app()[id].declaration_digest();
         stamp.declarations = BTreeSet::from_iter(written).into_iter().map(digest).collect();
-        stamp.origin.files = state.edits.unsettled.encrypt_files(&DotSet::new(), &state.amendments);
+        stamp.origin.files = state.edits.unsettled.encrypt_files(
+            &DotSet::new(),
+            Stamp::FILES_BYTES_MAX,
+            &state.amendments,
+        );
     }
     identity.author = author;
     identity.save(io.disk);

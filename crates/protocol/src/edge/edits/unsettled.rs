@@ -151,11 +151,16 @@ impl Unsettled {
         self.files.decrypt(encrypted, &self.keys, restoration)
     }
 
-    /// The SQL files, encrypted, if some edge may lack them and they are not among `carried`.
-    pub fn encrypt_files(&mut self, carried: &DotSet, amendments: &Amendments) -> Bytes {
+    /// The SQL files, encrypted, if some edge may lack them, they fit, and they are not among `carried`.
+    pub fn encrypt_files(
+        &mut self,
+        carried: &DotSet,
+        bytes_max: usize,
+        amendments: &Amendments,
+    ) -> Bytes {
         self.files.follow(amendments);
         let restoration = amendments.charter.restoration;
-        self.files.encrypt(carried, self.bytes_max, &self.keys, restoration).unwrap_or_default()
+        self.files.encrypt(carried, bytes_max, &self.keys, restoration).unwrap_or_default()
     }
 
     /// The oldest that are not among `carried`, encrypted, until they come to `room_bytes`. Also says
@@ -168,7 +173,7 @@ impl Unsettled {
         amendments: &Amendments,
     ) -> (Bytes, bool) {
         let restoration = amendments.charter.restoration;
-        let mut all = Vec::from(self.encrypt_files(carried, amendments));
+        let mut all = Vec::from(self.encrypt_files(carried, self.bytes_max, amendments));
         for edit in self.edits.iter_mut().filter(|edit| !carried.covers(&edit.dots)) {
             if all.len() >= room_bytes {
                 return (all.into(), true);
