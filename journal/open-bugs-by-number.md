@@ -20,7 +20,7 @@ Two independent attempts to break the fixes found no regression, and two losses 
 `phone-restored-in-place-loses-safe-writes` and `retired-sender-takes-its-held-rows-along`. They did not try old machines after a restore, read tokens, or slow links and disks.
 A third check recorded 24 histories of three to seven edges, on seeds chosen beforehand: splits, lost and old disks, and three rolling upgrades. All held 107 promises, over 76,870 writes. It left out seals, the export and power cuts.
 
-A fourth check recorded 35 histories of three to twelve edges, eight of them rolling upgrades, and played about 50 directed runs. It saw no panic, doubling or backward read. It found six bugs, which `c662031f` has too, and each has its case:
+A fourth check recorded 35 histories of three to twelve edges, eight of them rolling upgrades, and played about 50 directed runs. It saw no panic, doubling or backward read. It found six bugs, which `c662031f` has too, and each has its case. [The known issues](../docs/known-issues.md) say which are open:
 one loss on a restored phone, which is now fixed, one sync that is falsely current, two of order, and two of rights. It ran before the last changes to "current", to healings and to restores, and left out browsers, connectors, slices and days.
 
 ## Which are forced
@@ -67,6 +67,5 @@ None of these has passed CI.
 | Branch | What | State |
 |---|---|---|
 | `rows` | Devices insert, update and delete rows, from the command line and Rust, under policies | Its own tests pass, and 480 simulated histories. No SDK, export or days, and no benchmark |
-| `keeper` | Two old keepers after `stop-waiting`, and held uploads of a revoked phone | Its scripts pass in the simulator. No case has been played, and the parts outside `protocol` were never compiled |
 | `current` | 17: a peer's questions named ever newer edits, so each answer came too early. The worst wait fell from 97 s to 19. Also the mends of tests that are owed above, and part of 58 | 17 passes in the simulator. The part of 58 has never been compiled |
 | `order` | The two cases of order: a heard total met a token without its batch, and tokens were joined only for a safe reply | Never compiled |

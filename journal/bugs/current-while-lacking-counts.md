@@ -53,6 +53,21 @@ The judge allows a start to replace one first version by another. Two scripts th
 **Options.** A new kind of event for lateness would make a client of `c662031f` guess, so it is a field, on a `change` that does nothing. To share one step's memory among streams would end no stream either, but needs an account for each step.
 To take "current" away in place of linking around a contact is simpler, but leaves the edge without those counts for the whole split.
 
+## Keepers that went back together
+
+`Short` was the only state that took "current" away, and a book is short only if some edge in reach remembers more. Two keepers on old disks, or on empty ones with no outsider in reach, were `Recovering`. They also answered carriers, and vouched for a token's batch. Each of those has a script that failed first.
+
+A book now notes, on disk, that it *may be old*: from a start that no witness vouches for, until it has covered a mate that was not in doubt, or all its mates. Meanwhile it counts as one that awaits its past.
+
+| Option | Why not |
+|---|---|
+| Not current while a book awaits any mate | One dead keeper would take "current" from a keeper that has a sound mate's book, and from every new keeper beside it. |
+| The same, unless a sound mate has answered, with nothing stored | Two founders whose third has not started are in doubt for good, and so are the keepers of a new ledger. |
+| Note only `stop-waiting` | A keeper that is wiped later catches up from the one that stopped waiting. And both answered carriers before that. |
+
+**The rules had the same hole.** An edge that had stopped waiting called itself caught up, and that bore out its own rules and its peer's. It now holds uploads until an edge that has the rules, or every member, has answered, and its hellos say so.
+And an old disk's rules were copied beside the new witness, where the next disk took them for the latest. They no longer are.
+
 ## What is left
 
 - **An edge with no link across a healed split** goes by its contacts' last reports, for up to 5 s. Until a message can reach it, it cannot tell a split that has healed from one that has not. "Not current" is true in both, but then one dead edge takes "current" from every other, which the promises exclude. An independent check agreed, so it is a stop.

@@ -55,7 +55,8 @@ impl RulesFile {
     /// Brings the file up to date with `edge`, whose charter has been committed.
     pub fn update(&mut self, edge: &Edge, now: Millis) {
         let charter = edge.charter();
-        let is_assumed = edge.has_assumed_file();
+        // Rules that may be old must not pass for the latest on a later disk.
+        let is_assumed = edge.holds_uploads();
         if !Arc::ptr_eq(&self.matched, charter) || self.was_assumed != is_assumed {
             (self.matched, self.was_assumed) = (charter.clone(), is_assumed);
             let mut rules = charter.rules();

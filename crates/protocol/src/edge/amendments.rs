@@ -43,8 +43,10 @@ pub(super) struct Amendments {
     pub unreadable: Option<u64>,
     covered: VecDeque<u64>,
     fetch_at: Millis,
-    /// In this run, it has had the whole charter of an edge that was not in doubt.
+    /// In this run, it has had the whole charter of an edge that was not in doubt, and had the rules.
     pub is_corroborated: bool,
+    /// In this run, it has caught up as the first edge in its seat.
+    pub is_founded: bool,
     /// See [`assumed_file`].
     pub is_file_assumed: bool,
     /// A restore wrote this disk.
@@ -116,6 +118,7 @@ impl Amendments {
             covered,
             fetch_at: 0,
             is_corroborated: false,
+            is_founded: false,
             is_file_assumed,
             is_restored: disk.get(&restored_key()).is_some(),
             is_restore_unconfirmed,
@@ -283,6 +286,9 @@ impl Edge {
             && rules.versions.current().is_some_and(|it| versions.has(it.app.digest()))
         {
             self.confirm_file(disk);
+        } else if rules.versions.current().is_none() {
+            // The seat has not had the cluster's rules since this witness was made.
+            self.doubt_rules(disk);
         }
         if version != self.state.amendments.version.id() {
             self.outage.note_new_file();

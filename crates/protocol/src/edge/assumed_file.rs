@@ -58,16 +58,22 @@ impl Edge {
         self.state.amendments.is_file_assumed && self.may_lack_rules()
     }
 
-    /// Whether devices' uploads must wait to be judged.
-    pub(super) fn holds_uploads(&self) -> bool {
+    /// Whether its rules may be older than some that this seat has had. Devices' uploads then wait to be judged.
+    pub fn holds_uploads(&self) -> bool {
+        self.has_doubtful_rules() && self.may_lack_rules()
+    }
+
+    fn has_doubtful_rules(&self) -> bool {
         let State { amendments, unjudged, .. } = &self.state;
-        (amendments.is_file_assumed || unjudged.may_have_old_rules) && self.may_lack_rules()
+        amendments.is_file_assumed || unjudged.may_have_old_rules
     }
 
     /// Notes that the witness has been lost, and with it the only rules that are sure to be the latest that
     /// this seat has had. The disk may be from a snapshot. A commit must follow.
     pub fn doubt_rules(&mut self, disk: &mut dyn Storage) {
-        self.state.unjudged.set_old_rules(true, disk);
+        if self.identity.catching_up {
+            self.state.unjudged.set_old_rules(true, disk);
+        }
     }
 
     /// Stops assuming the file once it has the rules of an edge that has caught up, or is such an edge.
@@ -88,6 +94,13 @@ impl Edge {
     pub(super) fn may_lack_rules(&self) -> bool {
         // New edges may have caught up on each other's word.
         let is_joining = self.charter().layout.stage(self.identity.seat) == Some(Stage::Joining);
-        (self.identity.catching_up || is_joining) && !self.state.amendments.is_corroborated
+        // After `stop-waiting`, here or at a peer, only a silent member may have the rules.
+        let misses_a_member = || {
+            let is_unheard = |&member| self.catch_up.heard_since(member, 0).is_none();
+            !self.state.amendments.is_founded && self.neighbours.members.iter().any(is_unheard)
+        };
+        let is_in_doubt =
+            self.identity.catching_up || self.has_doubtful_rules() && misses_a_member();
+        (is_in_doubt || is_joining) && !self.state.amendments.is_corroborated
     }
 }

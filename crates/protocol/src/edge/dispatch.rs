@@ -182,7 +182,7 @@ impl Edge {
                 let age_ms = if is_linked { hello.backlog_age_ms } else { 0 };
                 self.lag.note_backlog(from, age_ms, hello.progress, tree.sum(), now);
                 amendments.on_digest(from, hello.charter_digest, io);
-                if hello.is_caught_up {
+                if hello.is_caught_up && !hello.lacks_rules {
                     amendments.on_caught_up_digest(from, hello.charter_digest);
                 }
                 if !may_be_dead {

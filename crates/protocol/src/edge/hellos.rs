@@ -30,6 +30,7 @@ impl Edge {
             unreached: tree.unreached_digests(to, &self.neighbours),
             progress,
             is_caught_up: !self.identity.catching_up,
+            lacks_rules: !self.identity.catching_up && self.holds_uploads(),
             gathered_digest: self.catch_up.gathered.digest(),
             silent: self.silences.report(),
             more_silent: self.silences.report_more(),

@@ -219,6 +219,8 @@ pub(super) struct Hello {
     pub roll_call: CallStage,
     pub progress: Progress,
     pub is_caught_up: bool,
+    /// The sender has stopped catching up, but still [holds uploads](super::clients::Unjudged).
+    pub lacks_rules: bool,
     pub gathered_digest: Option<u64>,
     pub silent: Silent,
     /// For each seat, the hops of a silence that `silent` does not list, or 0.

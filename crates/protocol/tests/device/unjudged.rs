@@ -41,6 +41,42 @@ fn a_wiped_edge_counts_no_upload_of_a_revoked_subject() {
     assert_eq!(count_after_visits(&mut cluster, ["thief", "ann"].map(Phone::new)), 10);
 }
 
+/// Edges 2 and 3 are wiped and apart from the others, and have been told to stop waiting.
+fn with_two_that_stopped_waiting() -> Cluster {
+    let mut cluster = Cluster::new(4);
+    cluster.never_replace();
+    amend(&mut cluster, 0, |it| it.revoked.revoke("thief", 1));
+    cluster.apart.extend([2, 3]);
+    [2, 3].into_iter().for_each(|seat| cluster.wipe(seat));
+    cluster.run(5_000);
+    [2, 3].into_iter().for_each(|seat| _ = cluster.try_ask(seat, Request::StopWaiting).unwrap());
+    cluster.run(20_000);
+    cluster
+}
+
+#[test]
+fn edges_that_stop_waiting_do_not_take_each_others_word_for_the_rules() {
+    for is_wiped_again in [false, true] {
+        let mut cluster = with_two_that_stopped_waiting();
+        if is_wiped_again {
+            cluster.wipe(2);
+            cluster.run(20_000);
+            assert!(!cluster.edge(2).is_catching_up(), "the script has gone astray");
+        }
+        assert_eq!(count_after_visits(&mut cluster, ["thief", "ann"].map(Phone::new)), 10);
+    }
+}
+
+#[test]
+fn edges_that_stop_waiting_take_uploads_once_the_silent_ones_are_replaced() {
+    let mut cluster = with_two_that_stopped_waiting();
+    let mut ann = Phone::new("ann");
+    ann.show(1, 1);
+    assert!(!ann.sync(&mut cluster, 2).safe);
+    [0, 1].into_iter().for_each(|seat| cluster.wipe(seat));
+    assert_eq!(cluster.settled_count(1), 1);
+}
+
 #[test]
 fn a_wiped_edge_counts_no_upload_that_a_policy_forbids() {
     let mut cluster = Cluster::new(3);

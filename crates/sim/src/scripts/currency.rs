@@ -180,6 +180,98 @@ fn a_sync_is_not_current_if_its_batch_went_to_a_keeper_without_its_past() -> Res
     Ok(())
 }
 
+/// A and B have disks from before their ledger's 4 impressions, or empty ones. Of the other edges they reach only
+/// `near`, which have not heard of those either. Returns the routes that are cut.
+fn with_two_keepers_that_went_back(is_wiped: bool, near: &[EdgeId]) -> Result<(World, Vec<Route>)> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
+    let backups = [A, B].map(|edge| (edge, world.node(edge).disk.backup()));
+    let routes = world.cut_off(near);
+    world.add(A, 4);
+    world.run_for(8000)?;
+    world.network.mend(&routes);
+    let routes = world.cut_off(&[&[A, B], near].concat());
+    for (edge, backup) in backups {
+        world.replace_disk(edge, if is_wiped { Default::default() } else { backup });
+    }
+    world.run_for(8000)?;
+    assert_eq!(world.first_count(A), 0, "the script has gone astray");
+    Ok((world, routes))
+}
+
+#[test]
+fn two_keepers_that_went_back_are_not_current_until_their_mate_returns() -> Result<()> {
+    for is_wiped in [false, true] {
+        let (mut world, routes) = with_two_keepers_that_went_back(is_wiped, &[])?;
+        for edge in [A, B] {
+            // The operator accepts that it has not caught up.
+            world.node(edge).process.iter_mut().for_each(|it| it.debt = None);
+            world.request(edge, Request::StopWaiting)?;
+        }
+        for restarts in [false, true] {
+            restarts.then(|| world.kill(A));
+            world.run_for(20_000)?;
+            assert_eq!([A, B].map(|it| world.is_current(it)), [false; 2], "{is_wiped} {restarts}");
+        }
+        world.network.mend(&routes);
+        world.run_for(10_000)?;
+        assert_eq!([A, B].map(|it| (world.first_count(it), world.is_current(it))), [(4, true); 2]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_sync_is_not_current_if_its_batch_went_to_a_keeper_on_an_old_disk() -> Result<()> {
+    let (mut world, _) = with_two_keepers_that_went_back(false, &[D])?;
+    world.run_for(10_000)?;
+    assert!(world.is_current(D), "the script has gone astray");
+    let phone = world.install_phone("ads")?;
+    // With the 4 before them, these reach the cap.
+    world.hand_over_impressions(phone, D, 6)?;
+    let status = world.phones[phone].device.status();
+    assert!(status.safe == 1 && world.first_count(D) < 10, "the script has gone astray");
+    assert_eq!(status.last_sync_ms, None);
+    Ok(())
+}
+
+#[test]
+fn a_keeper_on_an_old_disk_does_not_vouch_for_a_token() -> Result<()> {
+    let mut world = with_a_campaign(6, Tuning::default())?;
+    let backups = [A, B].map(|edge| (edge, world.node(edge).disk.backup()));
+    world.isolate(F);
+    // The 4 are not on three disks yet, so the stamp does not bring them, and its token names its batch.
+    let routes = world.isolate(A);
+    world.add(A, 4);
+    world.run_for(100)?;
+    let write = world.tally_write((relation("impressions"), 0, TallyOp::Add(1))).0;
+    let stamp = world.prepare(A, vec![write])?;
+    world.network.mend(&routes);
+    world.run_for(8000)?;
+    world.end_for_good(&[C])?;
+    backups.into_iter().for_each(|(edge, backup)| world.replace_disk(edge, backup));
+    let token = world.token_of_a_commit(F, stamp.clone())?;
+    world.token_of_a_commit(E, stamp)?;
+    world.run_for(5000)?;
+    let is_reached = world.refusal(D, &token)?.is_none();
+    assert!(!is_reached || world.first_count(D) == 5, "the token is reached without its write");
+    Ok(())
+}
+
+#[test]
+fn a_keeper_on_an_old_disk_is_current_once_it_has_the_book_of_a_sound_mate() -> Result<()> {
+    let mut world = settled(6)?;
+    let backup = world.node(A).disk.backup();
+    world.add(A, 4);
+    world.run_for(8000)?;
+    world.end_for_good(&[C])?;
+    world.replace_disk(A, backup);
+    world.run_for(5000)?;
+    world.request(A, Request::StopWaiting)?;
+    world.run_for(10_000)?;
+    assert_eq!(world.status(A).ledgers[0].awaited, [C], "the script has gone astray");
+    assert_eq!((world.first_count(A), world.is_current(A)), (4, true));
+    Ok(())
+}
+
 #[test]
 fn a_phones_safe_write_to_a_set_reaches_a_side_that_has_no_keeper() -> Result<()> {
     for edges in [6, 30] {

@@ -195,6 +195,7 @@ pub(in crate::edge) fn on_want_counted(
 /// an older one, and a sealed ledger's marks pass over updates that it has not counted.
 fn has_counted(batch: BatchId, State { ledgers, .. }: &State) -> bool {
     ledgers.speaks_for(batch.ledger)
+        && ledgers.shows_counts_of(batch.ledger)
         && !ledgers.may_have_lost_past(batch.ledger)
         && !ledgers.is_sealed(batch.ledger)
         && ledgers.standing(batch, false).is_some_and(|it| it.applied.run().covers(batch.run()))

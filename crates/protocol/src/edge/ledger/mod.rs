@@ -168,6 +168,7 @@ impl Ledgers {
                 book.apply(Event::Reseated);
                 book.must_readmit = true;
                 book.await_mates();
+                book.set_may_be_old(!book.mates.is_empty(), io.disk);
                 book.checkpoint(&mut tree.cells, io.disk);
             }
             ledgers.books.insert(ledger, book);

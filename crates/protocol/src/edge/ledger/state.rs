@@ -30,6 +30,8 @@ pub(super) struct Keeper {
     pursued: BTreeSet<EdgeId>,
     /// The mates that have answered, in this run, while in doubt themselves.
     doubted: BTreeSet<EdgeId>,
+    /// Its disk may have gone back, and it has since covered only mates that were in doubt too.
+    pub may_be_old: bool,
 }
 
 #[derive(Debug)]
@@ -280,9 +282,10 @@ impl Book {
         matches!(self.keeper.state, State::Short { is_muted: true, .. })
     }
 
-    /// Whether its past is missing, and a mate may have it. What it counts meanwhile hides under the old totals.
+    /// Whether its past is missing or may be old, and a mate may have it. What it counts meanwhile hides under the old totals.
     pub fn awaits_its_past(&self) -> bool {
-        self.past() == Past::Missing && !self.awaited().is_empty()
+        let may_lack_it = self.past() == Past::Missing || self.has_past() && self.keeper.may_be_old;
+        may_lack_it && !self.awaited().is_empty()
     }
 
     /// Whether its past is missing, and no mate has it either.
@@ -352,7 +355,7 @@ impl Keeper {
             Past::Sealed if is_provisional => State::Provisional { awaited },
             Past::Known | Past::Sealed => State::Whole { pact: Pact::None },
         };
-        Self { state, is_sealed: past == Past::Sealed, behind, pursued, doubted }
+        Self { state, is_sealed: past == Past::Sealed, behind, pursued, doubted, may_be_old: false }
     }
 }
 

@@ -60,6 +60,8 @@ const ADDED: &[u8] = b"+";
 const LOST_TOTALS: &[u8] = b"!";
 const PROVISIONAL: &[u8] = b"?";
 const DOUBTS: &[u8] = b"d";
+/// Any book has this record while it [may be old](Keeper::may_be_old).
+const OLD: &[u8] = b"o";
 
 /// Only this file changes the marks and the folded totals. Each public field is the state of one module
 /// beside it, or is read by all.
@@ -185,7 +187,16 @@ impl Book {
         book.recovery_log = RecoveryLog::open(id, io);
         let is_muted = state.past == Past::Missing && Summary::is_coarse(id, io.disk);
         book.resume(state, io.disk.get(&book_key(id, PROVISIONAL)).is_some(), is_muted);
+        book.keeper.may_be_old = io.disk.get(&book_key(id, OLD)).is_some();
         Ok(book)
+    }
+
+    pub fn set_may_be_old(&mut self, may_be_old: bool, disk: &mut dyn Storage) {
+        match (std::mem::replace(&mut self.keeper.may_be_old, may_be_old), may_be_old) {
+            (false, true) => disk.put(&book_key(self.id, OLD), &[]),
+            (true, false) => disk.delete(&book_key(self.id, OLD)),
+            _ => {}
+        }
     }
 
     /// A book that has counted nothing.

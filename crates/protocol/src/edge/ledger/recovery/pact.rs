@@ -121,6 +121,9 @@ impl Book {
         }
         let (pact, awaits_others) = (self.pact(), self.awaited().iter().any(|&it| it != mate));
         self.apply(Event::Covered(mate, pledge));
+        if self.awaited().is_empty() || !self.doubted().contains(&mate) {
+            self.set_may_be_old(false, io.disk);
+        }
         if awaits_others && self.awaited().is_empty() {
             io.note("keepers_vouched_for");
         } else if pledge == Some(Pledge::Pledged)

@@ -93,6 +93,11 @@ impl Ledgers {
         self.books.values().all(Book::is_publishing)
     }
 
+    /// The edge is the first in its seat, so its books have lost nothing.
+    pub fn note_founded(&mut self, disk: &mut dyn Storage) {
+        self.books.values_mut().for_each(|book| book.set_may_be_old(false, disk));
+    }
+
     /// Whether some book's counts are hidden until a mate brings its past.
     pub fn awaits_a_past(&self) -> bool {
         self.books.values().any(Book::awaits_its_past)

@@ -98,7 +98,9 @@ impl Ledgers {
         let is_withheld = batches.iter().any(|&id| self.withholds(id));
         let Some(book) = self.books.get_mut(&ledger).filter(|_| !is_withheld) else { return false };
         book.show(slots, tree);
-        book.has_past() && batches.iter().all(|id| book.has_counted(id.writer, id.run()))
+        book.has_past()
+            && !book.awaits_its_past()
+            && batches.iter().all(|id| book.has_counted(id.writer, id.run()))
     }
 
     /// Raises the tree at `slots` to all that is safe.
