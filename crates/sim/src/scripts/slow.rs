@@ -415,7 +415,6 @@ fn a_saved_edit_leaves_a_starved_edge_within_a_few_turns() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "an edit stays on one disk")]
-fn known_issue_a_saved_edit_stays_on_one_disk_while_all_its_peers_are_starved() {
-    watch_edits_leave(0, 6000).unwrap();
+fn a_saved_edit_leaves_its_edge_within_a_few_turns_of_starved_peers() -> Result<()> {
+    watch_edits_leave(0, 6000)
 }

@@ -251,7 +251,11 @@ impl Edits {
                 coming.merge(&wanted);
                 source.asked = Some((wanted.clone(), io.now + RETRY_MS));
                 // The peer's edit may follow one that a client has committed at both, and that devices are not sent here.
-                let unpublished = self.lone.dots().difference(self.safe.catalog().seen());
+                let mut unpublished = self.lone.dots().difference(self.safe.catalog().seen());
+                // To name a newer edit than the early answer has would make the next answer early too.
+                if let Some(Fetched { earlier, dots, .. }) = &source.early {
+                    unpublished = unpublished.intersection(&dots.joined(earlier));
+                }
                 io.send(peer, Message::Want(wanted.joined(&unpublished)));
             }
         }
