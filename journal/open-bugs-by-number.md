@@ -68,4 +68,3 @@ None of these has passed CI.
 |---|---|---|
 | `rows` | Devices insert, update and delete rows, from the command line and Rust, under policies | Its own tests pass, and 480 simulated histories. No SDK, export or days, and no benchmark |
 | `current` | 17: a peer's questions named ever newer edits, so each answer came too early. The worst wait fell from 97 s to 19. Also the mends of tests that are owed above, and part of 58 | 17 passes in the simulator. The part of 58 has never been compiled |
-| `order` | The two cases of order: a heard total met a token without its batch, and tokens were joined only for a safe reply | Never compiled |

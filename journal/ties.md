@@ -48,6 +48,15 @@ Instead a token lists each add with a total from before it was stamped. Of any a
 
 **A restored machine honoured a token without its writes.** A token named a revision of a disk incarnation, which a snapshot with its witness keeps, and an equal incarnation was not even compared by number. Revisions now name the run that made them. An answer lists the present run among its forebears, so `c662031f` reads the new tokens rightly.
 
+**The token of a saved commit forgot the token that it was given.** Only a safe reply joined the two, since a saved write may not show at its edge yet. Now every reply does, and a saved one keeps the dots and levels that its edge does not show.
+
+## A total that hides the add
+
+A tie says that an edge has counted a write. But a total that it has only heard can stand above its own count, and then reads do not rise. That showed an edit without its add in two ways, and each has a script that failed first.
+
+- A keeper met the listed token by such a total, and counted the batch under it. It now waits for the tie, whose answer has the committing edge's total, or for the missing batches.
+- A keeper that committed the write showed its hidden add in the overlay, and sent the edit without that. It now takes a tie that needs bounds, as a carrier already did.
+
 ## What is left
 
 - **A stamp's priors can count a tied add.** We took that for forced, since a cut-off edge must show a stamp on top of the total that it was prepared on. An independent check showed that it is not: the stamp can name its edge's unsettled ties, and carry a second prior from before them.

@@ -151,7 +151,7 @@ pub struct CommitRequest {
     #[serde(default)]
     pub wait: Durability,
     /// A read token. The edge first waits until it holds all that this stands for, so that no edge
-    /// shows the write without that. The token of a `safe` reply then stands for this one and for the
+    /// shows the write without that. The token of the reply then stands for this one and for the
     /// write, and leaves out edits that only the preparing edge had, which may have been lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token: Option<String>,

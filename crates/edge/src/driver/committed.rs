@@ -143,6 +143,16 @@ impl Committed<'_> {
         self.edge.join_read_tokens(first, second)
     }
 
+    /// See [`Edge::join_commit_tokens`].
+    pub fn join_commit_tokens(
+        &mut self,
+        earlier: ReadToken,
+        own: &ReadToken,
+        durability: driftwood_protocol::Durability,
+    ) -> ReadToken {
+        self.edge.join_commit_tokens(earlier, own, durability)
+    }
+
     /// The recent changes of what `claims` may see of `relation`, which are recorded from the first call on.
     pub fn feed(&mut self, claims: &Claims, relation: RelationId) -> Result<&Feed, Failure> {
         self.open_for(claims, relation)?;

@@ -6,7 +6,7 @@ use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_flow::{
     Date, Definition, Edit, Key, Relation, RelationId, TallyKind, TallyOp, TallyOpError, Value,
 };
-use driftwood_protocol::{Caller, Durability, Refusal, Request, Response, Stamp, Write};
+use driftwood_protocol::{Caller, Refusal, Request, Response, Stamp, Write};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
 
@@ -124,10 +124,10 @@ pub(super) async fn commit(
     let dated = service.perishable(updates.iter().map(|it| (it.cell.tally, &it.cell.key)));
     let request = Request::Commit(earlier.iter().fold(stamp, Stamp::after), wait.into());
     let response = match (service.inbox.request(request).await?, earlier) {
-        (Response::Written(Durability::Safe, own), Some(earlier)) => {
-            // A safe write shows here, so this edge's own edits stand for it.
-            let join = service.inbox.finish(move |edge| edge.join_read_tokens(earlier, &own));
-            Response::Written(Durability::Safe, join.await?)
+        (Response::Written(state, own), Some(earlier)) => {
+            let join =
+                service.inbox.finish(move |edge| edge.join_commit_tokens(earlier, &own, state));
+            Response::Written(state, join.await?)
         }
         (response, _) => response,
     };

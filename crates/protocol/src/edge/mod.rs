@@ -429,6 +429,25 @@ impl Edge {
         }
     }
 
+    /// The token of a commit: one that stands for the `earlier` that it was given, and for its `own` write.
+    pub fn join_commit_tokens(
+        &mut self,
+        earlier: ReadToken,
+        own: &ReadToken,
+        durability: Durability,
+    ) -> ReadToken {
+        let token = self.join_read_tokens(earlier, own);
+        // A safe write shows here, so this edge's own edits and totals stand for it.
+        if durability == Durability::Safe {
+            return token;
+        }
+        let counted = own.more.alternatives.counted.as_ref().map(|it| it.0.into());
+        let mut token =
+            clients::reach::add_unshown(token, &own.seen, &own.levels, counted, &self.state);
+        token.more.batch = own.more.batch;
+        token
+    }
+
     /// One token that stands for two, both of which this edge has [`reached`](Request::Reach).
     pub fn join_read_tokens(&mut self, mut first: ReadToken, second: &ReadToken) -> ReadToken {
         first.add_up(second);

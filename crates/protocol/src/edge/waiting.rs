@@ -88,7 +88,7 @@ fn load(id: BatchId, io: &mut Io) -> Option<Enclosure> {
     )
 }
 
-fn is_due(id: BatchId, enclosure: &Enclosure, state: &mut State, io: &Io) -> bool {
+fn is_due(id: BatchId, enclosure: &Enclosure, state: &mut State, io: &mut Io) -> bool {
     let State { edits, ledgers, tree, .. } = state;
     let (ties, own_ties) = (enclosure.ties(), io.links.ties.own());
     if !ties.is_empty() && own_ties.covers(&ties) {
@@ -105,7 +105,9 @@ fn is_due(id: BatchId, enclosure: &Enclosure, state: &mut State, io: &Io) -> boo
     }
     let has_level =
         |(cell, &level): (&Cell, &u64)| tree.cells.is_closed(cell) || level <= tree.total(cell);
+    // A total that meets the token without its batches may hide the adds. The ties bring one that has them.
     enclosure.is_permitted((edits.seen(), own_ties), has_level)
+        && (edits.seen().covers(&enclosure.dots()) || !ledgers.would_hide(id, &slots, tree, io))
 }
 
 fn release(id: BatchId, grounds: Grounds, state: &mut State, io: &mut Io) {

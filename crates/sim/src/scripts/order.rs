@@ -281,6 +281,92 @@ fn devices_get_no_edit_without_an_earlier_one_that_was_committed_at_two_edges() 
 }
 
 #[test]
+fn the_token_of_a_saved_commit_stands_for_the_earlier_token_and_for_what_its_edge_does_not_show()
+-> Result<()> {
+    let mut world = settled(6)?;
+    let mut routes = world.cut_off(&[A, B]);
+    routes.extend(world.isolate(A));
+    // This stamp counts on from an add that only A has.
+    world.save(A, vec![add(2)])?;
+    let (earlier, later) = (world.prepare(B, vec![add(1)])?, world.prepare(A, vec![add(2)])?);
+    world.save(D, vec![add(2); 50])?;
+    let earlier = world.token_of_a_commit(B, earlier)?;
+    let own = world.token_of_a_commit(B, later.after(&earlier))?;
+    let process = world.node(B).process.as_mut().context("it is down")?;
+    let token = process.edge.join_commit_tokens(earlier, &own, Durability::Saved);
+    assert_eq!(world.refusal(D, &own)?, None, "the script has gone astray");
+    assert_eq!(world.refusal(D, &token)?, Some(Refusal::BehindToken));
+    assert_eq!(world.refusal(B, &token)?, world.refusal(B, &own)?);
+    world.network.mend(&routes);
+    world.run_for(10_000)?;
+    assert_eq!(world.refusal(D, &token)?, None);
+    Ok(())
+}
+
+const FAR: EdgeId = EdgeId(6);
+
+fn has_totals(message: &Bytes) -> bool {
+    ["Answer", "Report", "Totals"].iter().any(|kind| is_of_kind(message, kind))
+}
+
+impl World {
+    fn keep_totals_from(&mut self, edge: EdgeId) {
+        for from in self.seats() {
+            self.network.filters.insert((from, edge), has_totals);
+        }
+    }
+
+    /// Whether `edge` shows the first note, and its count of the first key.
+    fn note_and_count(&self, edge: EdgeId) -> (bool, u64) {
+        let count = self.core(edge).replica().level(relation("impressions"), &101.into()).up;
+        (self.shows(edge, &note(1)), count)
+    }
+}
+
+/// C has an add of D's only in a sum of two ledgers, which hides what C counts next. Returns the add's token.
+fn with_a_sum_that_c_has_only_heard() -> Result<(World, ReadToken)> {
+    let mut world = settled_tall(12)?;
+    world.keep_totals_from(C);
+    let stamp = world.prepare(D, vec![add(1)])?;
+    let token = world.token_of_a_commit(D, stamp)?;
+    world.run_for(2500)?;
+    world.network.filters.remove(&(FAR, C));
+    let list = world.token_of_a_read(FAR)?;
+    ensure!(world.refusal(C, &list)?.is_none(), "the script has gone astray");
+    world.keep_totals_from(C);
+    assert_eq!(world.note_and_count(C), (false, 1), "the script has gone astray");
+    Ok((world, token))
+}
+
+#[test]
+fn a_keeper_shows_no_edit_in_order_whose_add_a_heard_total_hides() -> Result<()> {
+    let (mut world, token) = with_a_sum_that_c_has_only_heard()?;
+    let stamp = world.prepare(A, vec![note(1), add(1)])?;
+    world.token_of_a_commit(A, stamp.after(&token))?;
+    world.run_for(2000)?;
+    assert_ne!(world.note_and_count(C), (true, 1));
+    world.network.filters.clear();
+    world.run_for(5000)?;
+    assert_eq!(world.note_and_count(C), (true, 2));
+    Ok(())
+}
+
+#[test]
+fn an_edit_takes_along_the_add_that_only_its_keepers_overlay_shows() -> Result<()> {
+    let (mut world, token) = with_a_sum_that_c_has_only_heard()?;
+    world.keep_totals_from(FAR);
+    world.network.filters.remove(&(C, FAR));
+    let stamp = world.prepare(C, vec![note(1), add(1)])?;
+    world.token_of_a_commit(C, stamp.after(&token))?;
+    for _ in 0..1000 {
+        world.run_for(10)?;
+        assert_ne!(world.note_and_count(FAR), (true, 1));
+    }
+    assert_eq!([C, FAR].map(|it| world.note_and_count(it)), [(true, 2); 2]);
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "shows the later write alone")]
 fn known_issue_a_stamp_brings_an_add_without_what_that_follows() {
     let mut world = settled(6).unwrap();

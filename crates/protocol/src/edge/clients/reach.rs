@@ -118,13 +118,24 @@ pub(super) fn of_write(
 ) -> ReadToken {
     let cells = Vec::from_iter(levels.keys().cloned());
     let mut token = extend(ReadToken::default(), Some(&cells), identity, state, links);
-    // No edge shows those without the edits that they rest on, unless these are lost.
-    token.seen.merge(&dots.difference(state.edits.seen()));
     // The stamp's own level may count writes that are lost.
     let added = amounts.iter().filter_map(|(cell, amount)| {
         Some((cell.clone(), *amount, state.tree.total(cell).min(*levels.get(cell)?)))
     });
     token.more.adds = batch.map(|it| Adds::of_write(it, added)).unwrap_or_default();
+    add_unshown(token, dots, levels, batch, state)
+}
+
+/// Has `token` stand for those of a write's `dots` and `levels` that this edge does not show.
+pub(in crate::edge) fn add_unshown(
+    mut token: ReadToken,
+    dots: &DotSet,
+    levels: &BTreeMap<Cell, u64>,
+    batch: Option<BatchId>,
+    state: &State,
+) -> ReadToken {
+    // No edge shows those without the edits that they rest on, unless these are lost.
+    token.seen.merge(&dots.difference(state.edits.seen()));
     let unshown = levels.iter().filter(|&(cell, &level)| level_shown(cell, state) < level);
     if can_list(unshown.clone().map(|(cell, _)| cell)) {
         let batch = batch.filter(|_| unshown.clone().next().is_some());

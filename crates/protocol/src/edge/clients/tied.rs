@@ -103,14 +103,9 @@ fn permit_for(order: &Order, tie: Dot) -> Permit {
 }
 
 impl Unshown {
-    /// Call it once reads see the adds, whose cells have these `slots`.
-    pub fn show(self, slots: &[Slot], state: &mut State, io: &mut Io) {
-        if !io.links.ties.own().contains(self.tie) {
-            io.links.ties.take(&DotSet::from_iter([self.tie]), io.disk);
-            if is_overlaid(slots, &state.tree) {
-                io.tie(true);
-            }
-        }
+    /// Call it once reads see the adds.
+    pub fn show(self, state: &mut State, io: &mut Io) {
+        io.links.ties.take(&DotSet::from_iter([self.tie]), io.disk);
         state.edits.commit(self.edit, self.bytes, &self.rests_on, io);
     }
 }
@@ -129,6 +124,6 @@ pub(super) fn take_relayed(batch: &Batch, updates: &Updates, state: &mut State, 
     views.refresh_for_reader();
 }
 
-fn is_overlaid(slots: &[Slot], tree: &Tree) -> bool {
+pub(super) fn is_overlaid(slots: &[Slot], tree: &Tree) -> bool {
     slots.iter().any(|&slot| tree.total_at(slot) < tree.shown_at(slot))
 }

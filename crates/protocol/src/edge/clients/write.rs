@@ -13,7 +13,7 @@ use super::{
     delivery::{Delivery, Reflection},
     pace::{Pace, Price},
     reach,
-    tied::{Tied, Unshown},
+    tied::{Tied, Unshown, is_overlaid},
 };
 use crate::{
     Caller, Cell, Durability, EdgeId, Epoch, Millis, ReadToken, Refusal, Response, Stamp, Update,
@@ -367,7 +367,7 @@ impl OpenWrite {
         // This edge has reached the token, though another that has sent it the same stamp may not have.
         delivery.iter().for_each(|it| state.ledgers.count_waiting(it.id, &mut state.tree, io));
         let batches_before = if delivery.is_some() { state.ledgers.progress().0 } else { 0 };
-        Ok(Self {
+        let mut write = Self {
             delivery,
             wanted,
             own_dots,
@@ -382,7 +382,12 @@ impl OpenWrite {
             unsafe_levels: Vec::new(),
             retry_at: io.now + DETOUR_MS,
             tries: 0,
-        })
+        };
+        // A peer may be sent the edit before the next flush.
+        if !write.own_dots.is_empty() {
+            write.poll(false, state, io);
+        }
+        Ok(write)
     }
 
     /// Has reads here see its updates, once a keeper has answered or the first has had its time.
@@ -394,9 +399,13 @@ impl OpenWrite {
             let State { own_adds, ledgers, tree, .. } = state;
             self.unsafe_levels = add.levels(tree);
             self.slots = own_adds.show(add, !is_unanswered, ledgers, tree, io);
+            // Its edit must not leave without the bounds that show its adds.
+            if !self.own_dots.is_empty() && is_overlaid(&self.slots, tree) {
+                io.tie(true);
+            }
         }
         if let Some(unshown) = self.unshown.take_if(|_| is_due || delivery.is_reflected()) {
-            unshown.show(&self.slots, state, io);
+            unshown.show(state, io);
         }
         // Devices are sent these by the time that the client is told "safe", whatever later writes wait for.
         if !self.unsafe_levels.is_empty() && self.durability(state, io.links) == Durability::Safe {

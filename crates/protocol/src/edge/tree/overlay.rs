@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftwood_flow::Combine;
 use serde::{Deserialize, Serialize};
 
-use super::{Cells, Entries, Node, Slot, Tree};
+use super::{Cells, Entries, Node, Slot, Totals, Tree};
 use crate::{Cell, LedgerId, OpenError, Storage, storage::Space, stored};
 
 /// Priors that differ more often than this cost a bound some of its adds, and no more memory.
@@ -163,6 +163,16 @@ impl Tree {
     /// The total of `scope` without the overlay.
     pub fn total_in(&self, scope: Scope, slot: Slot) -> u64 {
         self.nodes[self.place_of(scope)].values.get(slot)
+    }
+
+    /// Whether some total above what one of this edge's own ledgers has `counted` was only heard, or is a bound.
+    pub fn exceeds_count(&self, ledger: LedgerId, slot: Slot, counted: u64) -> bool {
+        let leaf = &self.nodes[self.places[&ledger.into()]];
+        let parent = |node: &Totals| node.parent.map(|place| &self.nodes[place]);
+        let mut above = std::iter::successors(parent(leaf), |node| parent(node));
+        counted < leaf.values.get(slot)
+            || above.any(|node| node.sums.get(slot) < node.values.get(slot))
+            || self.total_at(slot) < self.shown_at(slot)
     }
 
     /// The total that reads see.

@@ -1,6 +1,7 @@
 //! The books' part in batches that [wait](crate::edge::waiting) to be counted.
 
 use bytes::Bytes;
+use driftwood_flow::Combine;
 
 use super::pending_log::PendingLog;
 use crate::{
@@ -10,7 +11,7 @@ use crate::{
         Io,
         ledger::{Ledgers, Offered},
         links::Session,
-        tree::Tree,
+        tree::{Slot, Tree},
     },
 };
 
@@ -38,6 +39,20 @@ impl Ledgers {
     pub fn shows_counts_of(&self, ledger: LedgerId) -> bool {
         let book = self.books.get(&ledger);
         book.is_some_and(|it| it.is_publishing() && !it.awaits_its_past() && !it.wants_summary())
+    }
+
+    /// Whether a batch adds to any of `slots`, and a total that was only heard would hide that add.
+    pub fn would_hide(&self, id: BatchId, slots: &[Slot], tree: &mut Tree, io: &mut Io) -> bool {
+        let Some(book) = self.books.get(&id.ledger) else { return false };
+        let is_hidden = |&slot: &Slot| {
+            tree.cells.combine(slot) == Combine::Sum
+                && tree.exceeds_count(id.ledger, slot, book.shown_sum(slot))
+        };
+        let hidden = Vec::from_iter(slots.iter().copied().filter(is_hidden));
+        !hidden.is_empty()
+            && PendingLog::load_updates(id, io.disk)
+                .and_then(|(_, updates)| tree.cells.slots(updates.cells()))
+                .is_some_and(|added| added.iter().any(|slot| hidden.contains(slot)))
     }
 
     /// Counts and shows a batch if it waits, and answers the carrier that has asked for its totals meanwhile.
