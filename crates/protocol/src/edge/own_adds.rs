@@ -92,6 +92,15 @@ impl OwnAdd {
         closed.redirect(&mut self.slots);
     }
 
+    /// Lowers its priors to what reads see, so that it brings no count but its own.
+    pub fn cap_priors(&mut self, tree: &Tree) {
+        for (scope, priors) in &mut self.priors.0 {
+            for (prior, &slot) in priors.iter_mut().zip(&self.slots) {
+                *prior = tree.shown_in(*scope, slot).min(*prior);
+            }
+        }
+    }
+
     /// What it adds to each cell of its `updates` that is a sum.
     pub fn sums(&self, updates: &Updates, tree: &Tree) -> Vec<(Cell, u64)> {
         let amounts = updates.cells().iter().zip(self.amounts.iter().copied()).zip(&self.slots);

@@ -130,10 +130,10 @@ pub struct Stamp {
     pub(crate) edit: Option<Bytes>,
     #[serde(with = "crate::batch::in_stamp")]
     pub(crate) batch: Option<Box<Batch>>,
-    /// The edits that the stamping edge had, which release 0.1.0 puts in the write's token. Beyond
-    /// [`Self::SEEN_BYTES_MAX`] some are left out, though none that the write rests on.
-    pub(crate) seen: DotSet,
-    /// Those of them without which its edit might not show. It is safe only when they are.
+    /// The [ties](super::links::Ties) of the stamping edge, whose writes its priors may count. Earlier
+    /// releases name that edge's edits here.
+    pub(crate) ties: DotSet,
+    /// The edits without which its edit might not show. It is safe only when they are.
     #[serde(skip)]
     pub(crate) rests_on: DotSet,
     /// What that edge's totals come to with this write, for the keys that it writes.
@@ -171,8 +171,8 @@ impl Stamp {
     pub const PLAIN_EDIT_BYTES_MAX: usize = 16 << 20;
     /// The most that it carries of SQL files: the longest that compiles, and what is kept of those before.
     pub const FILES_BYTES_MAX: usize = (1 << 20) + (256 << 10);
-    /// Abandoned stamps leave gaps in the set of edits, which must not make later stamps too long to commit.
-    pub(crate) const SEEN_BYTES_MAX: usize = 512 << 10;
+    /// Lost ties leave gaps, which must not make later stamps too long to commit.
+    pub(crate) const TIES_BYTES_MAX: usize = 512 << 10;
 
     /// Has no edge show its edits without what `token` stands for, which the committing edge has
     /// [reached](Request::Reach).
@@ -205,7 +205,7 @@ impl Stamp {
         let (stamp, rest): (Self, _) = stored::decode_front(bytes)?;
         // The first release's stamps do not say what they rest on, so it may be anything.
         if rest.is_empty() {
-            return Ok(Self { rests_on: stamp.seen.clone(), ..stamp });
+            return Ok(Self { rests_on: stamp.ties.clone(), ..stamp });
         }
         let (rests_on, rest) = stored::decode_front(rest)?;
         // Later releases each added a part before the padding.

@@ -367,17 +367,27 @@ fn an_edit_takes_along_the_add_that_only_its_keepers_overlay_shows() -> Result<(
 }
 
 #[test]
-#[should_panic(expected = "shows the later write alone")]
-fn known_issue_a_stamp_brings_an_add_without_what_that_follows() {
-    let mut world = settled(6).unwrap();
-    world.isolate(D);
-    let stamp = world.prepare(A, vec![note(0)]).unwrap();
-    let token = world.token_of_a_commit(A, stamp).unwrap();
-    let stamp = world.prepare(A, vec![add(1)]).unwrap();
-    world.token_of_a_commit(A, stamp.after(&token)).unwrap();
-    world.run_for(5000).unwrap();
-    let stamp = world.prepare(A, vec![add(1)]).unwrap();
-    world.token_of_a_commit(D, stamp).unwrap();
-    let count = world.core(D).replica().level(relation("impressions"), &101.into()).up;
-    assert!(count == 1 || world.shows(D, &note(0)), "D shows the later write alone");
+fn a_stamp_brings_no_add_without_what_that_follows_and_shows_its_own() -> Result<()> {
+    for plain_adds in [0, 5] {
+        let mut world = settled(6)?;
+        (0..plain_adds).try_for_each(|_| world.save(A, vec![add(1)]))?;
+        world.run_for(5000)?;
+        let routes = world.isolate(D);
+        let stamp = world.prepare(A, vec![note(1)])?;
+        let token = world.token_of_a_commit(A, stamp)?;
+        let stamp = world.prepare(A, vec![add(1)])?;
+        world.token_of_a_commit(A, stamp.after(&token))?;
+        world.run_for(5000)?;
+        for stamps in 1..=2 {
+            let stamp = world.prepare(A, vec![add(1)])?;
+            [(); 2]
+                .into_iter()
+                .try_for_each(|()| world.token_of_a_commit(D, stamp.clone()).map(drop))?;
+            assert_eq!(world.note_and_count(D), (false, plain_adds + stamps));
+        }
+        world.network.mend(&routes);
+        world.run_for(20_000)?;
+        assert_eq!(world.note_and_count(D), (true, plain_adds + 3));
+    }
+    Ok(())
 }

@@ -87,13 +87,13 @@ pub(super) fn stamp(
     // A refused write must use up no dots.
     let mut author = identity.author.clone();
     let app = state.edits.latest.app().digest();
-    let (seen, rests_on) = (state.edits.seen().clone(), DotSet::default());
-    let (priors, declarations, origin, lists_deleted_keys, order) = Default::default();
+    let (ties, rests_on, priors, declarations, origin, lists_deleted_keys, order) =
+        Default::default();
     let mut stamp = Stamp {
         app,
         edit: None,
         batch: None,
-        seen,
+        ties,
         rests_on,
         levels,
         priors,
@@ -129,6 +129,7 @@ pub(super) fn stamp(
             let epoch = restoration(state);
             stamp.priors =
                 Priors::take(home, &packed, epoch, &mut state.ledgers, &mut state.tree, io);
+            stamp.ties = abridge(io.links.ties.own().clone(), Stamp::TIES_BYTES_MAX);
             let disks = state.roll_call.disk_incarnations();
             let keepers = state.amendments.charter.layout.keepers(home).iter();
             stamp.origin.keepers =
@@ -138,7 +139,6 @@ pub(super) fn stamp(
         stamp.batch = Some(batch.into());
     }
     if commit == Commit::PerhapsLater {
-        stamp.seen = abridge(stamp.seen, Stamp::SEEN_BYTES_MAX).joined(&stamp.rests_on);
         let written = edits.iter().map(Edit::table).chain(updates.iter().map(|it| it.cell.tally));
         let digest = |id| state.edits.latest.app()[id].declaration_digest();
         stamp.declarations = BTreeSet::from_iter(written).into_iter().map(digest).collect();
@@ -358,7 +358,13 @@ impl OpenWrite {
         let priors = (commit == Commit::PerhapsLater).then_some(&priors);
         let mut add = (stamp.batch.as_ref())
             .and_then(|batch| state.own_adds.begin(batch.id, &updates, priors, &mut state.tree));
-        add.iter_mut().for_each(|add| add.may_outlive_priors = may_outlive_priors);
+        if let Some(add) = &mut add {
+            add.may_outlive_priors = may_outlive_priors;
+            // Its priors may count a tied write, which must not show here without what that follows.
+            if !state.edits.seen().covers(&stamp.ties.difference(io.links.ties.own())) {
+                add.cap_priors(&state.tree);
+            }
+        }
         let amounts = add.as_ref().filter(|_| updates.cells().len() <= ReadToken::LEVELS_MAX);
         let amounts = amounts.map(|it| it.sums(&updates, &state.tree)).unwrap_or_default();
         let delivery = stamp
