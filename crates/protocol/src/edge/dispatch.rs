@@ -177,6 +177,9 @@ impl Edge {
                 if is_first || !hello.hears_you {
                     tree.owe_levels(from);
                 }
+                if is_first {
+                    quorum.on_link(from);
+                }
                 // A mate that does not hear this edge is half cut off, unless this edge is only slow.
                 let is_linked = hello.hears_you || io.links.patience_ms() > 0;
                 let age_ms = if is_linked { hello.backlog_age_ms } else { 0 };

@@ -71,6 +71,8 @@ pub(super) struct Quorum {
     edits: Option<DotSet>,
     /// The edges that it would have left out in the last round, if it was slow then.
     proposed: BTreeSet<EdgeId>,
+    /// A mate that was left out has come back since the last review.
+    pub is_review_due: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -255,6 +257,12 @@ impl Quorum {
             let Absences { version, left_out } = latest.cloned().unwrap_or_default();
             self.announce(Absences { version: version.saturating_add(VERSION_GAP), left_out }, io);
         }
+    }
+
+    /// The link to `peer` has come alive. A mate is taken back at once: if the other stopped before
+    /// it had heard of that, neither's word would count.
+    pub fn on_link(&mut self, peer: EdgeId) {
+        self.is_review_due |= self.has_mate(peer) && self.record.barred.contains(&peer);
     }
 
     /// Leaves out the edges that stay silent, takes back those that answer, and tells the mates.

@@ -170,7 +170,8 @@ impl Edge {
 
     /// Ends catching up once every awaited edge has answered, and keeps the quorum that says who is awaited.
     fn recover(&mut self, turn: &mut Turn) {
-        let keeps_quorum = turn.is_new_round && !self.is_retired();
+        let is_due = std::mem::take(&mut self.state.quorum.is_review_due) || turn.is_new_round;
+        let keeps_quorum = is_due && !self.is_retired();
         let Self { identity, state, neighbours, catch_up, .. } = self;
         let is_new_round = turn.is_new_round;
         let io = &mut turn.io(&mut self.links, &mut self.counts);

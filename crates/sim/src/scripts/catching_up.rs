@@ -631,3 +631,19 @@ fn the_second_edge_in_a_seat_is_not_founded_again_whichever_disk_incarnation_is_
     }
     Ok(())
 }
+
+#[test]
+fn a_mate_that_returns_makes_writes_safe_though_the_other_stops_a_moment_later() -> Result<()> {
+    for phase_ms in (0..800).step_by(100) {
+        let mut world = settled(3)?;
+        world.inject(Fault::Kill, C, 0, 8000 + phase_ms)?;
+        world.run_for(8100 + phase_ms)?;
+        world.inject(Fault::Kill, B, 0, 600_000)?;
+        world.run_for(5000)?;
+        let insert = world.insert_tracer();
+        let claim = world.write_safely_at(A, insert)?;
+        world.run_for(2000)?;
+        assert_eq!(world.record.claims[claim].told, Told::Safe, "at {phase_ms} ms of a round");
+    }
+    Ok(())
+}

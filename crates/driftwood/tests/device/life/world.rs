@@ -116,13 +116,12 @@ impl World {
     /// The first edge never stops, so each edit sees those before it.
     fn operator(&self) -> Client {
         let client = Client::only_at(&self.operator_profile(), 0).unwrap();
-        client.with_patience(PATIENCE)
+        client.with_patience(PATIENCE).insisting_on_safe()
     }
 
     fn write(&self, operation: Value) -> String {
         let operations = serde_json::from_value(json!([operation])).unwrap();
-        // If one mate stops just as the other returns, nothing is safe here until the first is back.
-        self.operator().write(operations, Durability::Saved).unwrap();
+        self.operator().write(operations, Durability::Safe).unwrap();
         operation.to_string()
     }
 
