@@ -5,12 +5,12 @@ An independent review of `c662031f` split its known issues into 94 bugs, and add
 | Numbers | Fixed | Open | Entry |
 |---|---|---|---|
 | 1 to 10, 15, 18, 19: "current" | 1, 5 to 10, 15, 18. 2 is forced | 19 | [current](bugs/current-while-lacking-counts.md) |
-| 3, 4, 11 to 14, 16, 17, 81, 82: sums, and the stall | 11, and 16 at its own load. The restated promises end 3, 4, 13, 14, 81 and 82 | 12; 17, which [now has a test](bugs/starved-edges.md) | [promises](fewer-promises-about-counts.md), [late edges](doing-less-when-late.md), [healings](what-a-healing-costs.md) |
+| 3, 4, 11 to 14, 16, 17, 81, 82: sums, and the stall | 11, [17](bugs/starved-edges.md), and 16 at its own load. The restated promises end 3, 4, 13, 14, 81 and 82 | 12 | [promises](fewer-promises-about-counts.md), [late edges](doing-less-when-late.md), [healings](what-a-healing-costs.md) |
 | 20 to 26: a write lacks its past | 20, for new files; 21 for a batch that the edge has taken; 24 for reads and plain writes; 26 for any one file | 22, 23 and 25 were not begun. 24 for stamps, and 26 for long rivals | [files](bugs/files-and-copies.md) |
 | 27 to 35: SQL files | 27 to 32 | 33 to 35 | the same |
 | 36 to 47: clocks and connectors | 37, 38, 40, 41, 43 to 47; 36 and 42 are reported. What no edge can measure of 37 is forced | | [connectors](connectors-that-guessed.md) |
 | 39, 48 to 56, 66, 67: phones | 48 to 54; 39 within a boot; 66 and 67 for copied files and booted images; 67 for unseen rollbacks, whose loss is forced; 20 and 74 for phones | 55, 56; 67 for a running clone | [phones](bugs/what-a-phone-keeps.md), [going back](bugs/phones-that-go-back.md) |
-| 57 to 64: order and tokens | 57 to 61, but for a stamp's own totals; 62, for a token's last 64 adds; a token after a restore with the witness | 58 for a stamp's own totals; 63, 64 | [ties](ties.md) |
+| 57 to 64: order and tokens | 57 to 61, but for a stamp that is committed again in a second split; 62, for a token's last 64 adds; a token after a restore with the witness | 58 for that stamp; 63, 64 | [ties](ties.md) |
 | 65, 68 to 74: copies and old machines | 65, 69 to 73; 68 by `rescue`; 74 | | [files](bugs/files-and-copies.md) |
 | 75 to 80, 83: pacts and seals | 75 to 78, 83; 80 without a pact, and for a refused write | 79 and 80 once a pact folds. We argue that those are forced, which needs a check | [third copy](bugs/gaps-of-the-third-copy.md) |
 | 84 to 94: old programs | 93. The rest end with [the oldest release](oldest-release.md) | | |
@@ -52,7 +52,6 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 - The simulator's random histories make no commits in order, and since edges start on an assumed file, none has a wiped edge that kept its rules. A review of the changed tests called the second weaker.
 - `phone-carries-an-edit-past-its-token` accepts a sync whether or not it is current, and the script of an early total over HTTP wipes at 1,000 ms, where it did at 300. The same review asks for both back.
 - A history with two lost disks, in which a list lacked a safe count, did not show again in about 1,650. It is not reproduced, and so not known to be fixed.
-- The operator of a phone's random life no longer waits for "safe", since an edge withheld that for minutes in two seeds. That is untraced, and the change has had no check.
 - A device's write now takes a second fsync, whose cost has not been measured.
 - A new test of a healing's cost failed once detours were merged, at 6.4 whole vectors an edge where it allowed five. It was left out, and is no expected failure.
 - `an_edge_takes_no_batch_until_it_has_heard_the_rules…` went with the first cure of 29, and `a_restart_does_not_forget_that_a_bound_may_hide_adds` after the promises about splits were restated. The latest review of changed tests covered neither.
@@ -67,4 +66,3 @@ None of these has passed CI.
 | Branch | What | State |
 |---|---|---|
 | `rows` | Devices insert, update and delete rows, from the command line and Rust, under policies | Its own tests pass, and 480 simulated histories. No SDK, export or days, and no benchmark |
-| `current` | 17: a peer's questions named ever newer edits, so each answer came too early. The worst wait fell from 97 s to 19. Also the mends of tests that are owed above, and part of 58 | 17 passes in the simulator. The part of 58 has never been compiled |

@@ -57,11 +57,20 @@ A tie says that an edge has counted a write. But a total that it has only heard 
 - A keeper met the listed token by such a total, and counted the batch under it. It now waits for the tie, whose answer has the committing edge's total, or for the missing batches.
 - A keeper that committed the write showed its hidden add in the overlay, and sent the edit without that. It now takes a tie that needs bounds, as a carrier already did.
 
+## A stamp's priors
+
+They can count a tied add, which a cut-off edge then showed without its token. A stamp now names its edge's ties, where it had a set of edits that no release reads. An edge that lacks one caps the priors at its own totals.
+We had rejected the own total as a prior, since it may count an earlier commit of the stamp. But the lesser of the two is still a lower bound, and brings nothing from the other side. If a keeper answers, no prior is used, or a second commit there would bring the tied add after all.
+
+| Option | Why not |
+|---|---|
+| A second prior, from before the unsettled ties | An edge that only hears totals does not know which cells a tie has raised. It would keep their earlier totals for as long as a split lasts. |
+| No prior | The edge's own saved add hides under any total that it knows. |
+
 ## What is left
 
-- **A stamp's priors can count a tied add.** We took that for forced, since a cut-off edge must show a stamp on top of the total that it was prepared on. An independent check showed that it is not: the stamp can name its edge's unsettled ties, and carry a second prior from before them.
-  That is not built. An edge that only hears totals does not know which cells a tie has raised, so it would have to keep their earlier totals until the tie is settled.
-  Two shorter ways fail. With no prior, the edge's own saved add hides under any total that it knows. Its own total is no prior either, since that may count an earlier commit of the stamp.
+- **A capped prior can count the stamp itself.** The edge has heard 1 and reaches no keeper, and the stamp's prior is 1. In one history both are the same plain add, and it must show 2. In the other the prior is a tied add, its total is an earlier commit of the stamp, and it must show 1.
+  The edge has the same bytes in both. So only the second prior would tell them apart, and this is not forced.
 - **A stamp that rests on absent edits shows its adds first,** since an add shows at once at its own edge.
 - **A roll call does not wait for a batch that waits,** or each would wait for the other. If the committing edge loses its disk just then, a device that it had sent the count is reset, though the add counts a moment later.
 - Only a token's last 64 adds add up.

@@ -108,4 +108,7 @@ To give the filler a digest would have been shorter. But by reading, an edge of 
 It does not draw partitions between edges, nor a running clone. And a life is shorter than the 15 s that a refusal takes, so its declined writes only wait.
 
 It has found no lost write and no list that went back. Seed 32 found a wait: edge 1 had come back, edge 2 stopped, and for minutes edge 0 called no write safe, though it was linked to edge 1.
-By reading, edge 0 had told edge 2 that edge 1 was left out, and could not take that back (`edge/quorum.rs`). The test's operator no longer waits for safe.
+Edge 0 had told edge 2 that edge 1 was left out, and took that back only in its next round, up to 0.8 s later. A script shows it. A mate is now taken back as soon as its link is alive, and the test's operator waits for safe again.
+
+What is left is one round trip, and no design closes that. Let edge 2 be cut off with its note, and edge 0 then lose its disk and hear only edge 2. In one history edge 1 is still dead, and the successor must not wait for it.
+In the other it came back just as edge 2 was cut off, and has the only copy of a write. Neither edge can tell, so that write must not have been called safe.

@@ -22,8 +22,10 @@ The simulator shows it. Five edges take adds and edits for two minutes. This is 
 | 2.5 s | 7.2 | 7.5 | 8.1 | 22 | 42 |
 | 6 s | 18 | 18 | 19 | 26 | 78 |
 
-A starved writer costs three of its turns, for the news, the question and the answer. Starved peers cost far more than that, and the cause is not traced.
-Their questions came 12 s apart, and asked for ever more authors' edits. That suggests answers which wait for earlier edits, and which `Edits::fetch` drops when it takes the next question for lost.
-Two cures are untried: to keep such an answer, and to have the writer send a lone edit unasked.
+A starved writer costs three of its turns, for the news, the question and the answer. Starved peers cost far more than that.
+
+**Cause.** An answer waits if it follows edits that the asker lacks, and the asker then asks for those too. But each question also named the asker's own unpublished edits, and so ever newer ones. Each answer reached further into the peer's log, and was early again.
+The second question now names only those that the first answer had. The script with turns of 6 s, which allows 25 s, failed before and passes now.
+We had guessed that `Edits::fetch` dropped a waiting answer when it took the next question for lost.
 
 No history with slow disks or starved edges had an old answer that was called current.

@@ -66,6 +66,8 @@ pub(super) struct OwnAdd {
     is_prepared: bool,
     /// Every disk that kept its ledger may have been lost since its priors were taken.
     pub may_outlive_priors: bool,
+    /// Its priors are this edge's own totals, which count it if a keeper has had it before.
+    is_capped: bool,
 }
 
 #[derive(Default)]
@@ -94,6 +96,7 @@ impl OwnAdd {
 
     /// Lowers its priors to what reads see, so that it brings no count but its own.
     pub fn cap_priors(&mut self, tree: &Tree) {
+        self.is_capped = true;
         for (scope, priors) in &mut self.priors.0 {
             for (prior, &slot) in priors.iter_mut().zip(&self.slots) {
                 *prior = tree.shown_in(*scope, slot).min(*prior);
@@ -244,7 +247,15 @@ impl OwnAdds {
             }
             (None, None) => Baseline::shown(id.ledger, updates, tree),
         };
-        Some(OwnAdd { id, slots, amounts, priors, is_prepared, may_outlive_priors: false })
+        Some(OwnAdd {
+            id,
+            slots,
+            amounts,
+            priors,
+            is_prepared,
+            may_outlive_priors: false,
+            is_capped: false,
+        })
     }
 
     /// Has reads see an add. It `is_counted` if a keeper has raised this edge's totals by it. Returns the
@@ -257,9 +268,12 @@ impl OwnAdds {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Vec<Slot> {
-        let OwnAdd { id, slots, amounts, priors, is_prepared, may_outlive_priors } = add;
+        let OwnAdd { id, slots, amounts, priors, is_prepared, may_outlive_priors, is_capped } = add;
         // The keeper has gathered what is left since. To bring back more would hide as many later adds.
         if is_counted && may_outlive_priors {
+            return slots;
+        }
+        if is_counted && is_capped {
             return slots;
         }
         let is_hidden = |&at: &usize| {

@@ -316,6 +316,15 @@ impl World {
         }
     }
 
+    /// Adds to the first key at A, with the token of the first note.
+    fn add_after_a_note(&mut self) -> Result<()> {
+        let stamp = self.prepare(A, vec![note(1)])?;
+        let token = self.token_of_a_commit(A, stamp)?;
+        let stamp = self.prepare(A, vec![add(1)])?;
+        self.token_of_a_commit(A, stamp.after(&token))?;
+        self.run_for(5000)
+    }
+
     /// Whether `edge` shows the first note, and its count of the first key.
     fn note_and_count(&self, edge: EdgeId) -> (bool, u64) {
         let count = self.core(edge).replica().level(relation("impressions"), &101.into()).up;
@@ -368,26 +377,39 @@ fn an_edit_takes_along_the_add_that_only_its_keepers_overlay_shows() -> Result<(
 
 #[test]
 fn a_stamp_brings_no_add_without_what_that_follows_and_shows_its_own() -> Result<()> {
-    for plain_adds in [0, 5] {
+    for (edge, plain_adds) in [(D, 0), (D, 5), (C, 0), (C, 5)] {
         let mut world = settled(6)?;
         (0..plain_adds).try_for_each(|_| world.save(A, vec![add(1)]))?;
         world.run_for(5000)?;
-        let routes = world.isolate(D);
-        let stamp = world.prepare(A, vec![note(1)])?;
-        let token = world.token_of_a_commit(A, stamp)?;
-        let stamp = world.prepare(A, vec![add(1)])?;
-        world.token_of_a_commit(A, stamp.after(&token))?;
-        world.run_for(5000)?;
+        let routes = world.isolate(edge);
+        world.add_after_a_note()?;
         for stamps in 1..=2 {
             let stamp = world.prepare(A, vec![add(1)])?;
-            [(); 2]
-                .into_iter()
-                .try_for_each(|()| world.token_of_a_commit(D, stamp.clone()).map(drop))?;
-            assert_eq!(world.note_and_count(D), (false, plain_adds + stamps));
+            for _ in 0..2 {
+                world.token_of_a_commit(edge, stamp.clone())?;
+                assert_eq!(world.note_and_count(edge), (false, plain_adds + stamps));
+            }
         }
         world.network.mend(&routes);
         world.run_for(20_000)?;
-        assert_eq!(world.note_and_count(D), (true, plain_adds + 3));
+        assert_eq!(world.note_and_count(edge), (true, plain_adds + 3));
     }
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "shows the later write alone")]
+fn known_issue_a_stamp_that_is_committed_again_in_a_second_split_brings_an_add_in_order() {
+    let story = || -> Result<(bool, u64)> {
+        let mut world = settled(6)?;
+        world.cut_off(&[C, D]);
+        world.add_after_a_note()?;
+        let stamp = world.prepare(A, vec![add(1)])?;
+        world.token_of_a_commit(C, stamp.clone())?;
+        world.run_for(15_000)?;
+        world.isolate(D);
+        world.token_of_a_commit(D, stamp)?;
+        Ok(world.note_and_count(D))
+    };
+    assert_ne!(story().unwrap(), (false, 2), "D shows the later write alone");
 }
