@@ -58,6 +58,7 @@ To take "current" away in place of linking around a contact is simpler, but leav
 `Short` was the only state that took "current" away, and a book is short only if some edge in reach remembers more. Two keepers on old disks, or on empty ones with no outsider in reach, were `Recovering`. They also answered carriers, and vouched for a token's batch. Each of those has a script that failed first.
 
 A book now notes, on disk, that it *may be old*: from a start that no witness vouches for, until it has covered a mate that was not in doubt, or all its mates. Meanwhile it counts as one that awaits its past.
+The note also ends if its edge catches up unaided, no mate was in doubt, and the book has all that others remember. We first left that out, and a wiped edge on a sound side was not current, since it kept a second ledger with two silent mates.
 
 | Option | Why not |
 |---|---|

@@ -182,10 +182,10 @@ impl Edge {
         catch_up.gathered.set_disks(state.roll_call.disks());
         if identity.catching_up && catch_up.is_complete(identity, neighbours, &state.ledgers, io) {
             identity.catching_up = false;
-            // The first edge in a seat has forgotten no vote, no count and no rule.
+            state.ledgers.note_caught_up(catch_up.is_founding, &state.tree, io.disk);
+            // The first edge in a seat has forgotten no vote, and no rule.
             if std::mem::take(&mut catch_up.is_founding) {
                 identity.may_vote = true;
-                state.ledgers.note_founded(io.disk);
                 state.amendments.is_founded = true;
             }
             state.views.refresh();

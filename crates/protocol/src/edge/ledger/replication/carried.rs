@@ -12,6 +12,7 @@ use crate::{
     edge::{
         Io,
         ledger::{Book, Ledgers, Past, PendingLog},
+        tree::Tree,
     },
     storage::Space,
     stored,
@@ -93,9 +94,14 @@ impl Ledgers {
         self.books.values().all(Book::is_publishing)
     }
 
-    /// The edge is the first in its seat, so its books have lost nothing.
-    pub fn note_founded(&mut self, disk: &mut dyn Storage) {
-        self.books.values_mut().for_each(|book| book.set_may_be_old(false, disk));
+    /// The edge has caught up, with no operator's word. A book is not old if the edge is the first in its
+    /// seat, or if no mate was in doubt, and it has counted all that the others remember.
+    pub fn note_caught_up(&mut self, is_first: bool, tree: &Tree, disk: &mut dyn Storage) {
+        for book in self.books.values_mut() {
+            if is_first || book.doubted().is_empty() && book.uncounted(tree) == 0 {
+                book.set_may_be_old(false, disk);
+            }
+        }
     }
 
     /// Whether some book's counts are hidden until a mate brings its past.
