@@ -45,7 +45,7 @@ So an edge that dies alone blocks nobody four seconds later. If it dies together
 needs the latter, or enough hops to span the cluster. After a power cut of 300 simulated edges that took 5.3 s.
 
 It costs more links in small clusters, and a few bytes in each hello. From `driftwood-lab gossip --edges 30 --campaigns 2000 --seconds 4`, in bytes a second to each edge. The later column
-also has what [resets](../docs/building/devices.md#when-the-cluster-loses-data) and [full disks](full-disk.md#knowing-that-it-is-behind) added to the hellos.
+also has what [resets](../docs/reference/device.md#when-the-cluster-loses-data) and [full disks](full-disk.md#knowing-that-it-is-behind) added to the hellos.
 
 | | `f6d1824` | `34305a0` |
 |---|---|---|
