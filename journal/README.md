@@ -108,3 +108,4 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [costs-of-healing-and-tags](costs-of-healing-and-tags.md): what a return costs after healing and tagged messages, and storms with faults on a crowded machine
 - [slicing-views](slicing-views.md): where claims go in a plan, the index of slices, and what it costs
 - [releasing](releasing.md): a static command, an image with no base, the wheel, and naming a build
+- [limits-and-absence](limits-and-absence.md): what the holder of a top K or a left join is sent, and one-off queries

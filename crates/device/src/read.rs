@@ -74,7 +74,7 @@ pub fn tally<S>(core: &Core, name: &str, key: &Key) -> Result<(RelationId, Tally
     DeviceError::unless_live(&app[id])?;
     let kind = app[id].tally_kind().ok_or_else(|| DeviceError::NotATally(name.into()))?;
     if !app[id].accepts_key(key) {
-        return Err(DeviceError::WrongKey(name.into()).into());
+        return Err(DeviceError::WrongKey(name.into(), app[id].key_problem(key)).into());
     }
     if core.holder().has_closed(id, key) {
         return Err(DeviceError::DayClosed(name.into()).into());

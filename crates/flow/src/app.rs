@@ -382,4 +382,23 @@ impl Relation {
             })
             && key.iter().map(length).sum::<usize>() <= Self::KEY_BYTES_MAX
     }
+
+    /// Why it does not [accept](Self::accepts_key) `key`, in a few words.
+    pub fn key_problem(&self, key: &[Value]) -> String {
+        let of_column = |(value, column): (&Value, &Column)| match value.type_of() {
+            None => Some(format!("`{}` cannot be NULL", column.name)),
+            Some(ty) if ty != column.ty => {
+                Some(format!("`{}` is {}, not {ty}", column.name, column.ty))
+            }
+            _ => column
+                .precision_exceeded_by(value)
+                .map(|it| format!("`{}` is {it}, which cannot hold {value}", column.name)),
+        };
+        if key.len() != self.key_len {
+            return format!("it has {} column(s), not {}", self.key_len, key.len());
+        }
+        let too_long =
+            || format!("its text and bytes may take {} bytes in all", Self::KEY_BYTES_MAX);
+        key.iter().zip(&self.columns).find_map(of_column).unwrap_or_else(too_long)
+    }
 }

@@ -73,6 +73,7 @@ class Player:
 
     def status(self):
         status = self.device.status()
+        assert f"saved={status.saved}" in repr(status)
         return f"{status.saved} {status.safe} {status.writers}"
 
     def rows(self):

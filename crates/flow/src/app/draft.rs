@@ -265,9 +265,10 @@ fn retention_fault(retention: Retention, columns: &[Column], export: Export) -> 
         }
         None => None,
         Some(0) => Some(("would close each day as it begins", "keep at least 1")),
-        Some(_) if columns.first().is_none_or(|column| column.ty != Type::Date) => {
-            Some(("is partitioned by something other than a day", "start its key with a DATE"))
-        }
+        Some(_) if columns.first().is_none_or(|column| column.ty != Type::Date) => Some((
+            "is partitioned by something other than a day",
+            "start its key with a DATE, and put any hour after that",
+        )),
         Some(_) => (export == Export::Only).then_some((
             "has export = 'only', so no edge holds any day of it",
             "remove its PARTITION BY, or write export = 'also'",

@@ -80,12 +80,7 @@ impl Function {
             Self::IsWritten => Value::Bool(![Value::Null, argument(1)].contains(&argument(0))),
             Self::NullIf => Some(argument(0)).filter(|v| *v != argument(1)).unwrap_or_default(),
             Self::Concat => concat(&argument(0), &argument(1)),
-            Self::Like { escape } => match (argument(0), argument(1)) {
-                (Value::Text(text), Value::Text(pattern)) if pattern.len() <= PATTERN_BYTES_MAX => {
-                    Value::Bool(is_like(&text, &pattern, escape))
-                }
-                _ => Value::Null,
-            },
+            Self::Like { escape } => like(arguments, escape, row).map_or(Value::Null, Value::Bool),
             Self::InSplit => match (argument(0), argument(1), argument(2)) {
                 (_, Value::Text(list), _) if list.is_empty() => Value::Bool(false),
                 (Value::Text(sought), Value::Text(list), Value::Text(separator)) => {
@@ -117,6 +112,22 @@ impl Function {
             _ => return None,
         })
     }
+}
+
+/// A search runs this on every row, so `ILIKE`'s text in lower case is never made a value.
+fn like(arguments: &[Expr], escape: Option<char>, row: &[Value]) -> Option<bool> {
+    let (mut computed_text, mut computed_pattern) = (None, None);
+    let pattern = arguments[1].operand(row, &mut computed_pattern).as_text();
+    let pattern = pattern.filter(|it| it.len() <= PATTERN_BYTES_MAX)?;
+    let Expr::Call(Function::Lower, text) = &arguments[0] else {
+        return Some(is_like(
+            arguments[0].operand(row, &mut computed_text).as_text()?,
+            pattern,
+            escape,
+        ));
+    };
+    let text = text[0].operand(row, &mut computed_text).as_text()?;
+    Some(is_like(&text.to_ascii_lowercase(), pattern, escape))
 }
 
 fn is_among(sought: &Value, candidates: &[Expr], row: &[Value]) -> Value {

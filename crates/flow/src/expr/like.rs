@@ -1,6 +1,7 @@
 //! Matching a text against a pattern of `%` and `_`.
 //!
-//! Cost: linear in the text. Backtracking is fastest on nearly every pattern, but can take the
+//! Cost: linear in the text. Most patterns are words between `%`s, which are searched for.
+//! Backtracking is fastest on nearly every other, but can take the
 //! text's length times the pattern's. So after a few steps a character, an automaton takes over.
 
 use foldhash::HashMap;
@@ -9,9 +10,32 @@ const STEPS_PER_BYTE_MAX: usize = 4;
 
 /// `escape` makes the pattern's next character stand for itself.
 pub(super) fn is_like(text: &str, pattern: &str, escape: Option<char>) -> bool {
+    if escape.is_none() && !pattern.contains('_') {
+        return by_search(text, pattern);
+    }
     let steps = STEPS_PER_BYTE_MAX * (text.len() + pattern.len());
     by_backtracking(text, pattern, escape, steps)
         .unwrap_or_else(|| by_automaton(text, pattern, escape))
+}
+
+/// For a pattern whose only wildcard is `%`. The earliest place of each word leaves the most for the rest.
+fn by_search(text: &str, pattern: &str) -> bool {
+    let is_any = |byte: u8| byte == b'%';
+    let Some((first, last)) =
+        pattern.bytes().position(is_any).zip(pattern.bytes().rposition(is_any))
+    else {
+        return text == pattern;
+    };
+    let rest =
+        text.strip_prefix(&pattern[..first]).and_then(|it| it.strip_suffix(&pattern[last + 1..]));
+    let between = pattern.get(first + 1..last).unwrap_or_default();
+    rest.is_some_and(|rest| match between.bytes().any(is_any) {
+        // It is several times as fast as `find`.
+        false => rest.contains(between),
+        true => {
+            between.split('%').try_fold(rest, |rest, word| Some(rest.split_once(word)?.1)).is_some()
+        }
+    })
 }
 
 /// Only the latest `%` is ever retried: whatever an earlier one could absorb, it can too.
@@ -99,6 +123,7 @@ mod tests {
                     let expected = by_backtracking(text, &pattern, escape, 10_000);
                     let found = by_automaton(text, &pattern, escape);
                     assert_eq!(Some(found), expected, "{text} LIKE {pattern}");
+                    assert_eq!(is_like(text, &pattern, escape), found, "{text} LIKE {pattern}");
                 }
             }
         }

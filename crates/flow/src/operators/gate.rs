@@ -43,6 +43,9 @@ pub(crate) struct GatePlan<'a> {
 }
 
 /// A comparison of the count with an expression of the row.
+///
+/// One of the count times a factor is true for a range of counts, so it is two limits: one at which
+/// that range opens, and one at which it closes.
 #[derive(Clone, serde::Serialize)]
 pub(crate) struct Limit {
     pub value: Expr,
@@ -50,6 +53,17 @@ pub(crate) struct Limit {
     past_value: bool,
     /// Whether it is true until the answer changes (`<`, `<=`), and not from then on.
     open_below: bool,
+    /// If there is one, `past_value` says that equality passes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub factor: Option<Factor>,
+}
+
+/// What the count is multiplied by, as in `count * price < budget`.
+#[derive(Clone, serde::Serialize)]
+pub(crate) struct Factor {
+    pub value: Expr,
+    /// Whether the product must be less than the limit, and not greater.
+    is_less: bool,
 }
 
 impl Gate {
@@ -134,7 +148,8 @@ impl<'a> GatePlan<'a> {
         }
         let (limits, other_conditions): (Vec<_>, _) =
             condition.conjuncts().into_iter().partition(|conjunct| reads(conjunct, count));
-        let limits = limits.into_iter().map(|c| Limit::find(c, count)).collect::<Option<_>>()?;
+        let limits =
+            limits.into_iter().map(|c| Limit::find(c, count)).collect::<Option<Vec<_>>>()?.concat();
         Some(Self { input, tally: *tally, key, limits, other_conditions, columns })
     }
 }
@@ -142,8 +157,30 @@ impl<'a> GatePlan<'a> {
 impl Limit {
     /// The least count at which the answer is not what it is for lower ones. None for a null.
     pub fn threshold(&self, row: &[Value]) -> Option<u64> {
-        let value = i128::from(self.value.eval(row).as_int()?) + i128::from(self.past_value);
-        Some(u64::try_from(value).unwrap_or(0))
+        let (value, past) =
+            (i128::from(self.value.eval(row).as_int()?), i128::from(self.past_value));
+        let Some(Factor { value: factor, is_less }) = &self.factor else {
+            return Some(u64::try_from(value + past).unwrap_or(0));
+        };
+        let factor = i128::from(factor.eval(row).as_int()?);
+        // Each of the four comparisons is `count * slope < bound`.
+        let (slope, bound) =
+            if *is_less { (factor, value + past) } else { (-factor, past - value) };
+        let (opens, closes) = match slope.signum() {
+            1 => (0, (bound + slope - 1).div_euclid(slope)),
+            0 => (0, if bound > 0 { i128::MAX } else { 0 }),
+            _ => ((-bound).div_euclid(-slope) + 1, i128::MAX),
+        };
+        // A product that overflows is null, which passes nothing.
+        let product_max = if factor > 0 { i64::MAX } else { i64::MIN };
+        let overflows = i128::from(product_max).checked_div(factor).map_or(i128::MAX, |it| it + 1);
+        let threshold = if self.open_below { closes.min(overflows) } else { opens };
+        Some(threshold.clamp(0, u64::MAX.into()) as u64)
+    }
+
+    /// The expressions of the row that it reads.
+    pub fn expressions_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        std::iter::once(&mut self.value).chain(self.factor.as_mut().map(|it| &mut it.value))
     }
 
     /// What a counter at `level` reads as.
@@ -151,7 +188,7 @@ impl Limit {
         level.up.min(i64::MAX.unsigned_abs())
     }
 
-    fn find(condition: &Expr, count: usize) -> Option<Self> {
+    fn find(condition: &Expr, count: usize) -> Option<Vec<Self>> {
         let Expr::Binary(op, left, right) = condition else { return None };
         let (less, or_equal) = match op {
             BinaryOp::Lt => (true, false),
@@ -160,18 +197,22 @@ impl Limit {
             BinaryOp::Ge => (false, true),
             _ => return None,
         };
-        let (value, open_below) = match Expr::Column(count) {
-            count if **left == count => (right, less),
-            count if **right == count => (left, !less),
-            _ => return None,
-        };
-        let past_value = open_below == or_equal;
+        let (counted, value, is_less) =
+            if reads(left, count) { (left, right, less) } else { (right, left, !less) };
         // An edge could not round a count to a limit that depends on the reader's date.
-        (!reads(value, count) && !value.reads_today()).then(|| Self {
-            value: Expr::clone(value),
-            past_value,
-            open_below,
-        })
+        let is_known = |expr: &Expr| !reads(expr, count) && !expr.reads_today();
+        let value = is_known(value).then(|| Expr::clone(value))?;
+        let Expr::Binary(BinaryOp::Mul, a, b) = &**counted else {
+            let limit =
+                Self { value, past_value: is_less == or_equal, open_below: is_less, factor: None };
+            return (counted.as_column() == Some(count)).then(|| vec![limit]);
+        };
+        let (_, factor) = [(a, b), (b, a)]
+            .into_iter()
+            .find(|(it, factor)| it.as_column() == Some(count) && is_known(factor))?;
+        let factor = Some(Factor { value: Expr::clone(factor), is_less });
+        let closing = Self { value, past_value: or_equal, open_below: true, factor };
+        Some(vec![Self { open_below: false, ..closing.clone() }, closing])
     }
 }
 

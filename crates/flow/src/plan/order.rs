@@ -39,17 +39,26 @@ enum Rank {
 
 impl Ranked {
     pub fn new(order: &[SortKey], row: Row) -> Self {
-        let mut ranks = order.iter().map(|key| match row[key.column].clone() {
-            Value::Null if key.nulls_first => Rank::NullFirst,
-            Value::Null => Rank::NullLast,
-            value if key.is_descending => Rank::Descending(Reverse(value)),
-            value => Rank::Ascending(value),
-        });
+        let mut ranks = order.iter().map(|key| key.rank(row[key.column].clone()));
         Self { first: ranks.next().unwrap_or(Rank::NullFirst), rest: ranks.collect(), row }
+    }
+
+    /// Whether it comes before every row that has `value` under the `first` key.
+    pub fn precedes(&self, first: SortKey, value: Value) -> bool {
+        self.first < first.rank(value)
     }
 }
 
 impl SortKey {
+    fn rank(self, value: Value) -> Rank {
+        match value {
+            Value::Null if self.nulls_first => Rank::NullFirst,
+            Value::Null => Rank::NullLast,
+            value if self.is_descending => Rank::Descending(Reverse(value)),
+            value => Rank::Ascending(value),
+        }
+    }
+
     /// How a column breaks ties.
     pub(crate) fn of_tie(column: usize) -> Self {
         Self { column, is_descending: false, nulls_first: true }

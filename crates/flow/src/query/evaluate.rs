@@ -47,9 +47,9 @@ impl<'a> Evaluator<'a> {
 
     pub fn answer(&mut self) -> Outcome<Vec<Row>> {
         let query = &self.inputs.query;
-        let rows = self.rows(&query.plan.on(self.inputs.calendar))?;
+        let plan = query.plan.on(self.inputs.calendar);
         let limit = query.window.limit.unwrap_or(u64::MAX).min(ANSWER_ROWS_MAX + 1);
-        let first = self.first(rows, &query.order, limit.saturating_add(query.window.offset))?;
+        let first = self.first(&plan, &query.order, limit.saturating_add(query.window.offset))?;
         let shown = first.into_iter().skip(query.window.offset.try_into().unwrap_or(usize::MAX));
         let rows = Vec::from_iter(shown.map(|it| Row::new(it[..query.columns.len()].to_vec())));
         let bytes: u64 = rows.iter().flat_map(|row| row.iter().map(bytes_of)).sum();
@@ -64,20 +64,10 @@ impl<'a> Evaluator<'a> {
         let price = Price::of(plan.expressions());
         let mut rows = Vec::new();
         match plan {
-            Plan::Scan(_) => rows = self.read(plan)?.to_vec(),
-            Plan::Filter { input, condition } => {
-                let derived;
-                let all = if read_of(plan).is_some() {
-                    self.read(plan)?
-                } else {
-                    derived = self.rows(input)?;
-                    &derived
-                };
-                for row in all {
-                    self.pay(&price, row)?;
-                    rows.extend(condition.holds(row).then(|| row.clone()));
-                }
-            }
+            Plan::Scan(_) | Plan::Filter { .. } => self.each(plan, &mut |_, row| {
+                rows.push(row.clone());
+                Ok(())
+            })?,
             Plan::Map { input, columns } => {
                 for row in self.rows(input)? {
                     self.pay(&price, &row)?;
@@ -100,10 +90,7 @@ impl<'a> Evaluator<'a> {
                 let right = self.set(right)?;
                 rows.extend(self.set(left)?.into_iter().filter(|row| right.contains(row)));
             }
-            Plan::Top { input, order, limit } => {
-                let all = self.rows(input)?;
-                rows = self.first(all, order, *limit)?;
-            }
+            Plan::Top { input, order, limit } => rows = self.first(input, order, *limit)?,
             Plan::Fold { input, group, aggregates } => {
                 let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
                 groups.extend(group.is_empty().then(|| (Key::new([]), BTreeSet::new())));
@@ -120,6 +107,37 @@ impl<'a> Evaluator<'a> {
             }
         }
         Ok(rows)
+    }
+
+    /// Lends `visit` each row of `plan`. A scan and its filter copy none.
+    fn each(
+        &mut self,
+        plan: &Plan,
+        visit: &mut dyn FnMut(&mut Self, &Row) -> Outcome<()>,
+    ) -> Outcome<()> {
+        let derived;
+        let (rows, condition) = match plan {
+            Plan::Scan(_) => (self.read(plan)?, None),
+            Plan::Filter { condition, .. } if read_of(plan).is_some() => {
+                (self.read(plan)?, Some(condition))
+            }
+            Plan::Filter { input, condition } => {
+                derived = self.rows(input)?;
+                (&derived[..], Some(condition))
+            }
+            _ => {
+                derived = self.rows(plan)?;
+                (&derived[..], None)
+            }
+        };
+        let price = Price::of(condition);
+        for row in rows {
+            self.pay(&price, row)?;
+            if condition.is_none_or(|it| it.holds(row)) {
+                visit(self, row)?;
+            }
+        }
+        Ok(())
     }
 
     fn set(&mut self, plan: &Plan) -> Outcome<BTreeSet<Row>> {
@@ -183,19 +201,37 @@ impl<'a> Evaluator<'a> {
         Ok(rows)
     }
 
-    /// The least `limit` of the distinct `rows`, in order.
-    fn first(&mut self, rows: Vec<Row>, order: &[SortKey], limit: u64) -> Outcome<Vec<Row>> {
-        let mut first = BTreeSet::new();
-        for row in rows {
-            self.spend(order.len() as u64 + steps_of(&row), 0)?;
+    /// The least `limit` of the distinct rows of `plan`, in order.
+    fn first(&mut self, plan: &Plan, order: &[SortKey], limit: u64) -> Outcome<Vec<Row>> {
+        // Most rows lose on the first key, and then a map need not build them.
+        let (input, columns) = match plan {
+            Plan::Map { input, columns } => (&**input, columns.clone()),
+            _ => (plan, (0..plan.width(&self.inputs.query.app)).map(Expr::Column).collect()),
+        };
+        let (of_row, of_key) =
+            (Price::of(&columns), Price::of(order.first().map(|key| &columns[key.column])));
+        let mut first = BTreeSet::<Ranked>::new();
+        self.each(input, &mut |this, row| {
+            if let Some((last, key)) = first.last().zip(order.first())
+                && first.len() as u64 >= limit
+            {
+                this.pay(&of_key, row)?;
+                if last.precedes(*key, columns[key.column].eval(row)) {
+                    return Ok(());
+                }
+            }
+            this.pay(&of_row, row)?;
+            let row = this.built(Expr::eval_row(&columns, row))?;
+            this.spend(order.len() as u64 + steps_of(&row), 0)?;
             let row = Ranked::new(order, row);
             if (first.len() as u64) < limit {
-                self.spend(0, (size_of::<Ranked>() * (1 + order.len())) as u64)?;
+                this.spend(0, (size_of::<Ranked>() * (1 + order.len())) as u64)?;
                 first.insert(row);
             } else if first.last().is_some_and(|last| row < *last) && first.insert(row) {
                 first.pop_last();
             }
-        }
+            Ok(())
+        })?;
         Ok(first.into_iter().map(|it| it.row).collect())
     }
 

@@ -101,9 +101,10 @@ impl Query {
                 problem: "reads over 500,000 rows",
                 advice: "set the first columns equal to values, or make a view of it",
             };
-            // A whole relation can be refused without a look at it.
-            let fits = !prefix.is_empty() || all.len() <= left as u64;
-            let read = fits.then(|| Vec::from_iter(all.with_prefix(&prefix).take(left + 1)));
+            let read = match prefix.is_empty() {
+                true => (all.len() <= left as u64).then(|| all.to_vec()),
+                false => Some(Vec::from_iter(all.with_prefix(&prefix).take(left + 1))),
+            };
             let read = read.filter(|it| it.len() <= left).ok_or(too_many)?;
             left -= read.len();
             rows.insert((relation, prefix), read);

@@ -79,6 +79,16 @@ impl<'a> Rows<'a> {
         self.combine(|_, factor| factor.iter())
     }
 
+    /// A copy of them all, made faster than [`Self::iter`] would.
+    pub(crate) fn to_vec(&self) -> Vec<Row> {
+        let mut rows = Vec::with_capacity(self.len() as usize);
+        match self.factors[..] {
+            [only] => rows.extend(only.iter()),
+            _ => rows.extend(self.iter()),
+        }
+        rows
+    }
+
     /// The next page: those that come after `row`'s key. The row may have changed or gone since.
     pub fn after(&self, row: &[Value]) -> impl Iterator<Item = Row> + use<'a> {
         self.after_with_prefix(row, &[])

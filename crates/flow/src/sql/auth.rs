@@ -25,6 +25,10 @@ pub(super) fn claim(expr: &ast::Expr) -> Outcome<Option<Expr>> {
             "a claim must be read as text",
             "end with ->>'name', or for a list write column = ANY(auth.jwt()->'name')",
         )),
+        "auth.parameter" => Err(Fault::new(
+            "a view takes no parameters",
+            "put the value in the token as a claim, or pass it as $1 to a one-off query of the view",
+        )),
         _ => Err(Fault::unsupported(format!("`{expr}`"), CLAIM_HELP)),
     }
 }

@@ -116,6 +116,10 @@ impl Variable {
         }
         let name = statement.name()?;
         let (ty, tally) = parse_type(statement)?;
+        if tally.is_some() && statement.next() == &Token::LParen {
+            let help = "count whole units, such as millionths, and divide in a view: see docs/building/recipes.md";
+            return Err(Fault::unsupported("a tally with decimals", help).or_at(statement.span()));
+        }
         let precision = parse_precision(statement, ty)?;
         let column = Column { precision, ..Column::new(&name_of(&name), ty) };
         let mut field = Field { name, column, nullable: None, tally };
@@ -282,7 +286,7 @@ impl Variable {
         let help = if kind.is_set() {
             "a set has only plain columns, and they are all its key"
         } else {
-            "a tally is a PRIMARY KEY of plain columns, then one value: put the rest in another table"
+            "a tally is a PRIMARY KEY of plain columns, then one value: put the rest in another table, or the kind of count in the key"
         };
         let message = format!("column `{}` does not fit in this tally", field.column.name);
         Err(Fault::new(message, help).or_at(field.name.span))

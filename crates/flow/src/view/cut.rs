@@ -258,11 +258,12 @@ impl Cut {
         mut limits: Vec<Limit>,
         carrier: usize,
     ) -> Option<Vec<Limit>> {
-        let both = limits.iter().map(|limit| &limit.value).chain(key).cloned().collect();
+        let read = Vec::from_iter(limits.iter_mut().flat_map(Limit::expressions_mut));
+        let both = read.iter().map(|it| &**it).chain(key).cloned().collect();
         let (source, mut values) = self.trace(app, plan, both)?;
-        let traced_key = (source, values.split_off(limits.len()));
-        limits.iter_mut().zip(values).for_each(|(limit, value)| limit.value = value);
-        let is_known = !limits.iter().any(|limit| limit.value.reads_today());
+        let traced_key = (source, values.split_off(read.len()));
+        let is_known = !values.iter().any(Expr::reads_today);
+        read.into_iter().zip(values).for_each(|(expr, value)| *expr = value);
         (is_known && source == carrier && self.trace(app, plan, key.to_vec())? == traced_key)
             .then_some(limits)
     }

@@ -45,7 +45,7 @@ impl App {
 
     /// Whether it sends the same for `relation` as `other` does, which has that relation.
     ///
-    /// An edition does not name the limits of a gate that stands on another, nor whether only a maximum is sent. Rows and bounds are true
+    /// An edition does not name the limits of a gate that stands on another or has a factor, nor whether only a maximum is sent. Rows and bounds are true
     /// under any limits, so a holder keeps them. But it needs more bounds once those limits change.
     pub fn publishes_alike(&self, other: &Self, relation: RelationId) -> bool {
         let lookups = |app| {
@@ -89,7 +89,11 @@ impl App {
 pub(crate) fn form(app: &App, relation: RelationId) -> u32 {
     let Cut { carriers, lookups, whole_tallies, .. } = Cut::of(app, relation);
     let carriers = Vec::from_iter(carriers.iter().map(|plan| Origins::of(app, plan)));
-    let (direct, others): (Vec<_>, Vec<_>) = lookups.into_iter().partition(|it| it.is_direct);
+    let (mut direct, others): (Vec<_>, Vec<_>) = lookups.into_iter().partition(|it| it.is_direct);
+    for lookup in &mut direct {
+        // Those releases sent exact counts for these. Rounded ones give their games the same rows.
+        lookup.limits.take_if(|limits| limits.iter().any(|it| it.factor.is_some()));
+    }
     let tallies = whole_tallies.into_keys().chain(others.iter().map(|lookup| lookup.tally));
     let form = digest(&(carriers, direct, BTreeSet::from_iter(tallies)));
     // A game that cannot read these operators must not take their state for that of its own view.

@@ -15,6 +15,7 @@ mod one_off;
 mod plans;
 mod policies;
 mod postgresql;
+mod prices;
 mod queries;
 mod slices;
 mod slices_against_sqlite;

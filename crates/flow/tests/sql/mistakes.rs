@@ -246,6 +246,8 @@ fn a_malformed_variable_is_pointed_at() {
             ("TABLE t (a INT PRIMARY KEY, b INT «UNIQUE»)", "UNIQUE", "cannot enforce"),
             ("TABLE t (a INT PRIMARY KEY, «CHECK» (a > 0))", "CHECK", "cannot enforce"),
             ("TABLE t (a INT PRIMARY KEY, «b» TEXT, n COUNTER)", "does not fit", "another table"),
+            ("TABLE t (a INT PRIMARY KEY, n COUNTER«(»18, 6))", "decimals", "millionths"),
+            ("TABLE t (a INT PRIMARY KEY, n «APPROX_DISTINCT»)", "no type", "GROW ONLY SET"),
             ("TABLE t (a INT PRIMARY KEY, n COUNTER, «m» COUNTER)", "does not fit", "one value"),
             ("TABLE t («a» INT, n COUNTER)", "does not fit", "PRIMARY KEY"),
             ("TABLE t («n» COUNTER DEFAULT 5)", "tally's value", "remove"),

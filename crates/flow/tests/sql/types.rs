@@ -103,3 +103,20 @@ fn only_a_valid_value_in_its_one_form_is_decoded() {
         assert_eq!(ty.decode(Physical::Int(integer + step)), None);
     }
 }
+
+#[test]
+fn a_key_that_does_not_fit_is_told_which_column_is_at_fault() {
+    let app = crate::compile("CREATE SET sales (note TEXT, total NUMERIC(12,2));");
+    let note = |text: &str| driftwood_flow::Value::from(text);
+    let total = |text| driftwood_flow::Type::Numeric.parse(text).unwrap();
+    for (key, problem) in [
+        (vec![note("a")], "2 column(s), not 1"),
+        (vec![Default::default(), total("1")], "`note` cannot be NULL"),
+        (vec![note("a"), note("1")], "`total` is NUMERIC, not TEXT"),
+        (vec![note("a"), total("2.505")], "`total` is NUMERIC(12,2), which cannot hold"),
+        (vec![note(&"a".repeat(513)), total("1")], "512 bytes"),
+    ] {
+        let found = crate::relation(&app, "sales").key_problem(&key);
+        assert!(found.contains(problem), "{found}");
+    }
+}

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use driftwood_flow::{
-    App, Author, Catalog, Column, Edit, Holder, Key, RelationId, Replica, Row, Type, Value,
-    ViewState,
+    App, Author, Catalog, Column, Edit, Holder, Key, QueryError, RelationId, Replica, Row, Type,
+    Value, ViewState,
 };
 use driftwood_lattice::{Lattice, Level};
 
@@ -150,6 +150,29 @@ pub fn sql_files() -> Samples {
         ("expressions.sql", include_str!("expressions.sql")),
         ("slices.sql", include_str!("../../../../examples/targeted-ads/app.sql")),
     ])
+}
+
+/// A one-off query, and after a line break its one parameter, over tables that are in use.
+pub fn query(input: &[u8]) -> Option<()> {
+    let (sql, parameter) = std::str::from_utf8(input).ok()?.split_once('\n')?;
+    let (query, replica) = (APP.query(sql, &[parameter.into()], |_| true).ok()?, stocked());
+    _ = query.check_as_threshold();
+    let gathered = query.gather::<QueryError>(replica.calendar(), |id, _| Ok(replica.read(id)));
+    let rows = gathered.ok()?.answer().ok()?;
+    assert!(rows.iter().all(|row| row.len() == query.columns().len()));
+    Some(())
+}
+
+pub fn queries() -> Samples {
+    let of = |(_, relation): (_, &driftwood_flow::Relation)| {
+        let (name, key) = (&relation.name, &relation.columns[0].name);
+        let absent = format!("NOT EXISTS (SELECT 1 FROM {name} b WHERE b.{key} > a.{key})");
+        let sql = format!(
+            "SELECT * FROM {name} a WHERE {key}::TEXT ILIKE $1 AND {absent} ORDER BY 1 LIMIT 2\n%"
+        );
+        (name.clone(), sql.into_bytes())
+    };
+    APP.relations().take(3).map(of).collect()
 }
 
 /// An SQL file of a later release, as a game reads it. The part that the game keeps must compile.

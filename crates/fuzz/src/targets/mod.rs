@@ -29,7 +29,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub static TARGETS: [Target; 32] = [
+pub static TARGETS: [Target; 33] = [
     Target { name: "sync-request", run: edge::sync, samples: edge::syncs },
     Target { name: "edge-message", run: edge::message, samples: edge::messages },
     Target { name: "stamp", run: edge::stamp, samples: edge::stamps },
@@ -50,6 +50,7 @@ pub static TARGETS: [Target; 32] = [
     Target { name: "catalog", run: flow::catalog, samples: flow::catalogs },
     Target { name: "view-state", run: flow::view_state, samples: flow::view_states },
     Target { name: "sql", run: flow::sql, samples: flow::sql_files },
+    Target { name: "query", run: flow::query, samples: flow::queries },
     Target { name: "later-sql", run: flow::later_sql, samples: flow::later_sql_files },
     Target { name: "csv", run: files::csv, samples: files::csv_files },
     Target { name: "value-text", run: values::text, samples: values::texts },

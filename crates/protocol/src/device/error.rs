@@ -38,9 +38,9 @@ pub enum DeviceError {
     /// No time zone is so far from UTC.
     #[error("{0} minutes is no offset from UTC; give one from -1080 to 1080")]
     NoSuchOffset(i32),
-    /// The key does not suit the tally.
-    #[error("this is no key of `{0}`: give each key column a value of its type, 512 bytes in all")]
-    WrongKey(String),
+    /// The key does not suit the tally, for this reason.
+    #[error("this is no key of `{0}`: {1}")]
+    WrongKey(String, String),
     /// The operation does not suit the tally.
     #[error("`{0}`: {1}")]
     WrongOperation(String, TallyOpError),

@@ -184,7 +184,7 @@ impl Device {
                 return Err(DeviceError::MayNotWrite(name()));
             }
             if !self.app[tally].accepts_key(&key) {
-                return Err(DeviceError::WrongKey(name()));
+                return Err(DeviceError::WrongKey(name(), self.app[tally].key_problem(&key)));
             }
             let limits = Vec::from_iter(grants.iter().filter_map(|it| it.limits_for(&key)));
             if limits.is_empty() {

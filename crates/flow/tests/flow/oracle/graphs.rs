@@ -63,7 +63,7 @@ struct Graph<'a> {
     dice: &'a mut Dice,
     variables: &'a App,
     nodes: Vec<Node>,
-    /// Whether it may have tops and left joins too.
+    /// Whether it may have tops, left joins, and counts times a factor.
     has_tops: bool,
 }
 
@@ -284,10 +284,14 @@ impl Graph<'_> {
             _ => self.shallow_expr(Type::Int, types),
         };
         let op = self.dice.one_of(&ORDERINGS);
+        let mut count = Expr::Column(count);
+        if self.has_tops && self.dice.random_bool(0.7) {
+            count = Expr::binary(BinaryOp::Mul, count, self.shallow_expr(Type::Int, types));
+        }
         if self.dice.random_bool(0.5) {
-            Expr::binary(op, Expr::Column(count), limit)
+            Expr::binary(op, count, limit)
         } else {
-            Expr::binary(op, limit, Expr::Column(count))
+            Expr::binary(op, limit, count)
         }
     }
 

@@ -237,7 +237,8 @@ fn sort(
             };
             if !relation.accepts_key(key) {
                 return Err(Refusal::Invalid(
-                    DeviceError::WrongKey(relation.name.clone()).to_string(),
+                    DeviceError::WrongKey(relation.name.clone(), relation.key_problem(key))
+                        .to_string(),
                 ));
             } else if !check.allows(key) {
                 return Err(Refusal::AgainstPolicy(relation.name.clone()));

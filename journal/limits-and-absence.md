@@ -1,0 +1,49 @@
+# Limits, absence and one-off queries
+
+A new user's `check` refused 28 of 63 statements that an ad network and a shop wanted. Most lacked `ORDER BY … LIMIT`, a `LEFT JOIN` of a table, or `NOT EXISTS`.
+None of these is monotone, so each runs above the cut. The question was what the holder must be sent.
+
+## The first rows
+
+| Option | Why, or why not |
+|---|---|
+| Send the view's rows, and take back those that leave | A row would leave without a dead dot, so states of two edges would not merge. |
+| Send every row, and let the holder choose | Right for any input. It is what a table gets, behind `WITH UNMATCHED ROWS`. A `MAX` of 100,000 players took 1.8 MB so. |
+| Send only the leaders, where rows only move forward | Chosen where it is provable. Under 1 KB for the top ten of 100,000, before TLS and HTTP (`protocol/tests/download/leaders.rs`). |
+
+A first sketch sent each key that had ever led. With scores in random order that is K ln(N/K) keys, but an import in rising order makes it all of them.
+So a key that is passed is taken out of the feed, in the way that the bound of a deleted row already was. A device still keeps the leaders that it was sent.
+
+A claim or the date may choose among the keys, and an edge knows neither. So leaders are kept for each value of the columns that such a test reads. A reader takes whole groups, and the first K of a union lie among the first K of its parts.
+
+A `MAX` keeps its edition, since a game of `c662031f` asks for that one and finds the same maximum among fewer keys. One gap is left: if a file changes such a view from `MAX` to `SUM`, that game sums the few keys until its download ends.
+
+The random tests found two bugs in the first version. The last leader's own rise was dropped when only the tie rule read its value. And a preview for a slice ranked the keys of other readers' groups, and would have sent them.
+
+## Absence
+
+| Option | Why, or why not |
+|---|---|
+| One `Except` operator, and a left join as a join, a union and that | The left side stands three times, so four left joins pass the bound on operators. A union also loses the view's key. |
+| A left join whose holder gets both sides whole | Every lookup table would need `WITH UNMATCHED ROWS`. |
+| The same, with the right side narrowed by a join with the left at the edge | Chosen. The edge does the join twice. |
+
+`NOT EXISTS`, `NOT IN` and `EXCEPT` are that left join and a test for its nulls, so there is one new stateful operator, which counts each left row's pairs.
+Any test above a left join demands `WITH UNMATCHED ROWS`, even that of a cap. That errs on the side of asking.
+
+## One-off queries
+
+The graph could have answered them, but one pass of a join may take ten million pairs times any expression, and cannot be stopped. A small evaluator pays for each row from a budget, so a query is refused or answered alike everywhere.
+Parameters become tokens, after the text has been cut into words.
+
+A search of 40,000 names by `ILIKE` first took 20 ms, or 33 ms when all matched. Searching for a pattern's words in place of backtracking, making no value of the lowered text, and ranking on the first key before a row is built gave 12 and 21 ms.
+Lending rows through the filter gave 11 and 17 ms. The machine was crowded for all of these, so the steps were not told apart.
+
+## A count times a price
+
+`n * price < budget` is true for a range of counts, whatever the signs, and ends where the product overflows. So it is two limits of the gate that `n < cap` has.
+Rewriting it as `n < budget / price` was ruled out: that is wrong for a remainder and for a price of zero or less, and would change the edition.
+
+## Not built
+
+Several values in one tally, decimal counters, an estimate of distinct keys, and a single-assignment kind each need a new form of write in every SDK and in the export. `docs/building/recipes.md` has a way round each.
