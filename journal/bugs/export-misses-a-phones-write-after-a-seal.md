@@ -1,5 +1,7 @@
 # Export misses a phone's write after a seal
 
+**Since then:** `export-misses-a-phones-write-after-a-seal` now passes. See [summary-kept-a-write-from-the-export](summary-kept-a-write-from-the-export.md). The rest is as it was written.
+
 **Who found it.** An independent check of the operator's tools, at `2c0f1acd`.
 
 **How it showed.** While the exporter is away, a phone bills 7, is told "safe", and goes offline still holding that write. Its ledger loses all three disks, and is sealed. The phone returns and hands the write over. It is told that all is folded and nothing in doubt, and lets go of the last copy. The export never gets the 7, and the tally is `export = 'only'`, so they are nowhere.

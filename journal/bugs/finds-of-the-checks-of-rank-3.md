@@ -1,5 +1,7 @@
 # Open: what the checks of the fixes of rank 3 found
 
+**Since then:** The cases below now pass, but for `two-phones-of-one-player-erase-each-others-pieces` and `retire-waits-beside-an-unrelated-dead-edge`. The rest is as it was written.
+
 Three independent checks of the fixes found these. Each has its case, which is expected to fail. No cure has been built, so none has a cost yet. A star marks a regression of the fix.
 
 | Case | Cause | Cure |

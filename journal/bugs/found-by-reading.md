@@ -1,5 +1,7 @@
 # Open: five limits that turned out to be bugs
 
+**Since then:** Of the tests below, only the one about debts is still expected to fail. The rest is as it was written.
+
 An independent check held the documents against the promises. Each of these was then played in a short script. We have built none of the fixes.
 
 ## A stamp from under a later file

@@ -1,5 +1,7 @@
 # One edition stood for two publications
 
+**Since then:** `old-game-keeps-a-deleted-row-after-a-view-is-sliced` now passes. See [oldest-release](../oldest-release.md). The rest is as it was written.
+
 **Who found it.** An independent check of the clients, as four bugs.
 
 **How it showed.** Each followed an ordinary `apply`.

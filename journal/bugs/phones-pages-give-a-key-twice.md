@@ -1,5 +1,7 @@
 # A phone's pages give a key twice
 
+**Since then:** `phones-pages-give-a-key-twice` now passes. See [pages-noted-their-place-by-whole-rows](pages-noted-their-place-by-whole-rows.md). The rest is as it was written.
+
 **Who found it.** An independent check of the clients and connectors, at `2c0f1acd`.
 
 **How it showed.** A game reads a counter's rows in pages, each `after` the last row of the one before. Between two pages, one impression is added to the key that ended the first. The next page starts with that key again, so the list has one key in two rows, and its counts add up to 501 where 401 were ever written.

@@ -1,5 +1,7 @@
 # One write that a new role might not make held up all later ones
 
+**Since then:** `known_issue_a_write_waits_behind_one_that_the_role_of_a_reopened_game_may_not_make` and `known_issue_a_game_that_is_ahead_of_the_cluster_holds_back_its_later_writes` are no longer expected failures. The rest is as it was written.
+
 **How it showed.** A tester's phone held one write of feedback, and its token was renewed as `phone`. Every sync was refused, and none of 50 later impressions counted.
 
 **Cause.** A writer's updates count only in order, all writes had one writer, and one refused batch failed a whole request.

@@ -1,5 +1,7 @@
 # What a restore had undone came back
 
+**Since then:** `two-new-machines-after-an-unused-restore-stop-the-rest`, `new-machine-after-an-unused-restore-loses-saved-writes`, `old-machines-call-writes-safe-after-a-restore-and-a-new-ca` and `restore-hands-out-the-certificate-of-an-undone-seat` now pass. The rest is as it was written.
+
 **Who found it.** An independent check of the operator's tools, and a second that followed its leads.
 
 **How it showed.** After `restore --all`, a machine that had been off started on an empty disk with its old `cluster.toml`, or someone ran `driftwood revoke` from

@@ -1,5 +1,7 @@
 # Resumed backup holds half a write
 
+**Since then:** `resumed-backup-holds-half-a-write` now passes. See [backup-lacked-counts](backup-lacked-counts.md). The rest is as it was written.
+
 **Who found it.** An independent check of the operator's tools, at `2c0f1acd`.
 
 **How it showed.** `backup` is killed when it has one of its two snapshots. One safe write then inserts a campaign and adds 100, its cap, to its count. `backup --resume` succeeds. The restored cluster has the insert without the add, for good, and lists the campaign, which no edge or phone had ever listed.

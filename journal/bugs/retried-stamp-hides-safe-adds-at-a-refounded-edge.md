@@ -1,5 +1,7 @@
 # Retried stamp hides safe adds at a refounded edge
 
+**Since then:** `retried-stamp-hides-safe-adds-at-a-refounded-edge` now passes. See [stamps-carried-too-much-or-too-little](stamps-carried-too-much-or-too-little.md). The rest is as it was written.
+
 **Who found it.** An independent check of the core, at `2c0f1acd`.
 
 **How it showed.** A lone edge has counted 100, and has just prepared an add of 10, when it loses its disk. The operator runs `cluster found`, and the count starts from 0. The client commits its stamp again, as http.md says, and the count jumps to 110. A new phone then hands over 30 impressions, and is told "safe". The count stays at 110 for good, and the phone is never told of any doubt.

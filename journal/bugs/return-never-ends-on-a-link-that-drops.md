@@ -1,5 +1,7 @@
 # A return never ended on a link that drops
 
+**Since then:** `sync-gives-up-its-check-after-a-late-edge` now passes. The rest is as it was written.
+
 **Found by** an independent check of returning phones, with 40,000 campaigns whose counts move.
 
 **How it showed.**

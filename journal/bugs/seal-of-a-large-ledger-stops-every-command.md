@@ -1,5 +1,7 @@
 # Seal of a large ledger stops every command
 
+**Since then:** `seal-of-a-large-ledger-stops-every-command` now passes. See [commands-that-never-ended](commands-that-never-ended.md). The rest is as it was written.
+
 **Who found it.** An independent check of the operator's tools, at `2c0f1acd`.
 
 **How it showed.** A ledger that has counted 160,000 keys, each the text of a UUID, loses its three disks, and is sealed as the runbook says. `ledger seal` never ends: it waits "for any edge to answer". From then on `revoke` and `rotate` fail likewise, a stolen phone goes on reading, and `status` says that all is well.

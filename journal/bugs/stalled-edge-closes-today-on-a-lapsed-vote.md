@@ -1,5 +1,7 @@
 # Stalled edge closes today on a lapsed vote
 
+**Since then:** `stalled-edge-closes-today-on-a-lapsed-vote` now passes. See [lapsed-vote-closed-today](lapsed-vote-closed-today.md). The rest is as it was written.
+
 **Who found it.** An independent check of the core, at `2c0f1acd`.
 
 **How it showed.** Three edges count today's spend. Edge 2's disk stalls for 40 s. Meanwhile edge 0's clock is a month fast for two seconds, and is put right. 33 s later edge 1's is fast for a few seconds. At no moment, nor within any 20 s, were two clocks wrong. Yet every edge closes today, for good: its safe counts are discarded, and so are all that follow for a month.

@@ -1,5 +1,7 @@
 # One stolen edge closes days, and adds webhooks
 
+**Since then:** `known_issue_a_stolen_edge_closes_days` is no longer an expected failure. The rest is as it was written.
+
 **Found by** an independent review of the promises.
 
 **How it shows.** Honest edges take a later date, or a new webhook, from any linked edge's charter. To close a day is final.

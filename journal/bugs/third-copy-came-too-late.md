@@ -1,5 +1,7 @@
 # The third copy of a book came too late, and cost two other things
 
+**Since then:** `known_issue_a_copy_that_comes_after_the_log_is_full_is_stranded` is no longer an expected failure. The rest is as it was written.
+
 An independent check of [the third copy](totals-of-a-pair-hid-adds.md) found all four on real processes.
 
 ## Keepers folded on, and could never adopt it

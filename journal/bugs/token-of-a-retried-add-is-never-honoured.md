@@ -1,5 +1,7 @@
 # Token of a retried add is never honoured
 
+**Since then:** `token-of-a-retried-add-is-never-honoured` now passes. See [tokens-that-no-edge-honoured](tokens-that-no-edge-honoured.md). The rest is as it was written.
+
 **Who found it.** An independent check of the core, at `2c0f1acd`.
 
 **How it showed.** Edge 0 of three is cut off. Someone adds 5 impressions there, which are only saved. A client prepares an add of 10 there, and edge 0 dies with its disk. The client commits its stamp at edge 1, and is told "safe". Edge 0 returns empty, and all three agree on 10. Each of them, edge 1 too, answers `behind` to the token that edge 1 gave for that write.

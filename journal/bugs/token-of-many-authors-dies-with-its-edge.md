@@ -1,5 +1,7 @@
 # Token of many authors dies with its edge
 
+**Since then:** `token-of-many-authors-dies-with-its-edge` now passes. See [tokens-that-no-edge-honoured](tokens-that-no-edge-honoured.md). The rest is as it was written.
+
 **Who found it.** An independent check of the core, at `2c0f1acd`.
 
 **How it showed.** Each of six edges has written to each of 260 tables. 300 edges with six tables have more such pairs. No stamp is abandoned. A client inserts a row at edge 0. It is safe, and on all six edges. Edge 0 is killed, and someone inserts another row. The five others have all that the client's token stands for, and answer `behind` to its reads and its prepares.

@@ -1,5 +1,7 @@
 # A total without its shares hid a side's own adds
 
+**Since then:** `known_issue_totals_beyond_the_quota_of_shares_hide_a_sides_adds` is no longer an expected failure. The rest is as it was written.
+
 An independent check of the edges found it: `own-sides-adds-are-hidden-in-a-split`. A read token brought a far edge a total of 100 for seven ledgers, just before a split. A ledger on its side then counted 50 more, and all stayed at 100 until the split healed.
 An edge that keeps no ledger holds only the root, and did the same among eight edges.
 

@@ -1,5 +1,7 @@
 # A phone keeps its lost adds to a tally that it may only write
 
+**Since then:** `known_issue_a_phone_keeps_its_lost_adds_to_a_tally_that_it_may_only_write` is no longer an expected failure. The rest is as it was written.
+
 **How it shows.** A phone's adds are folded, and their ledger loses all three disks before any other edge has heard of them. The phone's `value` goes on counting them, and its syncs are current.
 
 **The cause.** An edge ignores claims about a tally that the role may not read, so nothing tells the phone.
