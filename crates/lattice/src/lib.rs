@@ -4,6 +4,7 @@
 //! |---|---|
 //! | one key of a counter, set, flag, maximum or minimum, from any number of writers | [`Level`] |
 //! | add-wins rows whose columns merge separately, from hundreds of [`Actor`]s | [`table::Table`] |
+//! | one row whose columns merge separately, from any number of writers | [`RowState`] |
 //! | which edits have been seen | [`DotSet`] |
 //!
 //! A write returns its delta, and [`laws`] checks that a type is a lattice.
@@ -15,6 +16,7 @@ mod dot_set;
 pub mod laws;
 mod level;
 mod packed_map;
+mod row_state;
 mod run_list;
 pub mod table;
 
@@ -24,6 +26,7 @@ pub use dot_probe::DotProbe;
 pub use dot_set::{DotRun, DotSet, DotSetBuilder};
 pub use level::{Lane, Level};
 pub use packed_map::PackedMap;
+pub use row_state::{Birth, RowState};
 
 /// A join-semilattice whose `Default` is its bottom.
 ///

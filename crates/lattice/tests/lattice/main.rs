@@ -6,4 +6,5 @@ mod encoding;
 mod history;
 mod lawful;
 mod packed_map;
+mod row_state;
 mod table;
