@@ -49,6 +49,12 @@ typedef enum DriftwoodOperation {
   DRIFTWOOD_OPERATION_REMOVE,
   // Offers the number to a maximum or a minimum.
   DRIFTWOOD_OPERATION_OFFER,
+  // Puts a row with the columns in a table, in place of any with its key. The write's own key is empty.
+  DRIFTWOOD_OPERATION_INSERT_ROW,
+  // Changes the columns of the row with the key, which this device must hold.
+  DRIFTWOOD_OPERATION_UPDATE_ROW,
+  // Removes the row with the key, if this device holds it.
+  DRIFTWOOD_OPERATION_DELETE_ROW,
 } DriftwoodOperation;
 
 // The type of a value.
@@ -140,6 +146,24 @@ typedef struct DriftwoodWrite {
   int64_t number;
 } DriftwoodWrite;
 
+// What to put in one column of a row.
+typedef struct DriftwoodColumn {
+  // The column's name.
+  const char *name;
+  // Its new value.
+  struct DriftwoodValue value;
+} DriftwoodColumn;
+
+// A write that may be to a row of a table.
+typedef struct DriftwoodRowWrite {
+  // What to do, and to which key.
+  struct DriftwoodWrite write;
+  // What an insert or an update puts in the row.
+  const struct DriftwoodColumn *columns;
+  // How many there are.
+  size_t column_count;
+} DriftwoodRowWrite;
+
 // Some rows of a variable or view. They stay as they are until `driftwood_rows_free`.
 typedef struct DriftwoodRows {
   // How many rows there are.
@@ -190,6 +214,8 @@ typedef struct DriftwoodStatus {
   uint64_t expired;
   // How many inserts and removes it has made in a set that its role may not read. Each may have no effect.
   uint64_t blind;
+  // How many inserts of rows have had no effect, and are not yet discarded.
+  uint64_t overruled;
 } DriftwoodStatus;
 
 // What one write or one download did. Free both lists of rows.
@@ -254,6 +280,19 @@ enum DriftwoodResult driftwood_write(const struct DriftwoodDevice *device,
                                      const struct DriftwoodWrite *writes,
                                      size_t count,
                                      uint64_t *saved);
+
+// As `driftwood_write`, for writes among which are inserts or updates of rows.
+enum DriftwoodResult driftwood_write_rows(const struct DriftwoodDevice *device,
+                                          const struct DriftwoodRowWrite *writes,
+                                          size_t count,
+                                          uint64_t *saved);
+
+// Puts a row in a table. `row`, unless null, is set to it, with the defaults of the columns that were left out.
+enum DriftwoodResult driftwood_insert_row(const struct DriftwoodDevice *device,
+                                          const char *table,
+                                          const struct DriftwoodColumn *columns,
+                                          size_t column_count,
+                                          struct DriftwoodRows *row);
 
 // The first writes after the number `after` that are not safe, one row for each operation. Its columns are
 // `write`, `reason`, `operation`, `variable`, `number`, and `key1` onwards. Empty if there are no more.

@@ -7,3 +7,6 @@ CREATE TABLE best (player BIGINT PRIMARY KEY, score MAXIMUM);
 CREATE TABLE refunds (campaign BIGINT PRIMARY KEY, count COUNTER);
 GRANT SELECT, INSERT ON tags, online, best TO phone;
 GRANT SELECT ON tags, online, best TO operator;
+CREATE TABLE notes (id BIGINT PRIMARY KEY, author TEXT NOT NULL DEFAULT auth.uid(), note TEXT, stars BIGINT)
+    WITH (writers = 'devices');
+GRANT ALL ON notes TO phone, operator;

@@ -147,6 +147,8 @@ impl<'a> Story<'a> {
         self.cluster.expect_rows("tags", &[tag]);
         self.cluster.expect_rows("online", &[json!({ "player": 2 })]);
         self.cluster.expect_rows("best", &[json!({ "player": 1, "score": 42 })]);
+        let note = json!({ "id": 1, "author": SUBJECT, "note": null, "stars": 5 });
+        self.cluster.expect_rows("notes", &[note]);
         self.check_edges();
     }
 

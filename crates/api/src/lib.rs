@@ -43,8 +43,9 @@ pub use schema::{ColumnSchema, MergeRule, RelationKind, RelationSchema, Schema, 
 pub use sealing::{Doubts, KeyInDoubt, SealRequest, WriterInDoubt};
 pub use status::{EdgeList, EdgeStatus, Health, LedgerStatus, ProcessCost, Progress, Traffic};
 pub use values::{
-    JsonKey, JsonRow, columns_from_json, is_rounded, key_from_json, row_from_json, row_to_json,
-    value_from_json, value_from_text, value_to_json, whole_key_from_json,
+    JsonKey, JsonRow, columns_from_json, is_rounded, key_from_json, row_from_json,
+    row_from_json_with, row_to_json, value_from_json, value_from_text, value_to_json,
+    whole_key_from_json,
 };
 pub use verdict::Severity;
 pub use webhooks::{SENDERS_LEDGER, Webhook, WebhookId, WebhookStatus};

@@ -39,7 +39,16 @@ pub fn value_from_text(ty: Type, text: &str) -> Json {
 
 /// A whole row, with defaults for the columns left out.
 pub fn row_from_json(relation: &Relation, json: &JsonRow) -> Result<Row, String> {
-    let mut values: Vec<_> = relation.columns.iter().map(|c| c.default.clone()).collect();
+    row_from_json_with(relation, json, |column| column.default.clone())
+}
+
+/// The same, where `default_of` gives those.
+pub fn row_from_json_with(
+    relation: &Relation,
+    json: &JsonRow,
+    default_of: impl Fn(&Column) -> Value,
+) -> Result<Row, String> {
+    let mut values: Vec<_> = relation.columns.iter().map(default_of).collect();
     for (position, value) in columns_from_json(relation, json)? {
         values[position] = value;
     }

@@ -1,13 +1,10 @@
 //! `driftwood check`: compiles a SQL file, and says what it declares and what it gives away.
 
-use std::{
-    collections::BTreeSet,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use driftwood::flow::{
-    App, Change, Content, Definition, Grant, JoinName, Limits, Policy, RelationId, Right,
+    App, Change, Content, Definition, Grant, JoinName, Limits, Policy, Relation, RelationId, Right,
 };
 use driftwood_edge::{api::RelationSchema, cluster::OPERATOR_ROLE};
 use indicatif::HumanCount;
@@ -105,15 +102,16 @@ pub fn warnings(app: &App, changes: &[Change]) -> Vec<String> {
              rows. Add an equality between the two, or write each side of an OR as one side of a UNION."
         )
     });
-    let has_own_limits =
-        |grant: &&Grant| limits(app, grant).is_some_and(|it| it != Limits::DEFAULT);
-    let limited =
-        BTreeSet::from_iter(app.grants().iter().filter(has_own_limits).map(|it| &it.role));
-    let mixed = limited.into_iter().filter(|role| app.may_write_tables(role)).map(|role| {
-        format!(
-            "`{role}` has limits like a role of devices, but may write a table, and so is a role of \
-             servers. A device cannot write a table: declare a SET or another tally for it."
-        )
+    let mixed = app.roles().into_iter().filter_map(|role| {
+        let is_for_servers = |&(id, it): &(_, &Relation)| {
+            matches!(it.definition, Definition::Table(_)) && !it.is_device_table() && app.may_write(role, id).is_some()
+        };
+        let table = &app.relations().find(is_for_servers)?.1.name;
+        let sign = sign_of_devices(app, role)?;
+        Some(format!(
+            "`{role}` {sign} like a role of devices, but may write a table, and so is a role of \
+             servers. A device cannot write `{table}` unless it is declared WITH (writers = 'devices')."
+        ))
     });
     let unmatched = app.relations().filter_map(|(view, relation)| {
         let names = Vec::from_iter(app.unmatched(view).into_iter().map(|(_, name)| name));
@@ -140,6 +138,23 @@ pub fn warnings(app: &App, changes: &[Change]) -> Vec<String> {
     all.map(|text| format!("warning: {text}")).collect()
 }
 
+/// What suggests that `role` is meant for devices, if anything does.
+fn sign_of_devices(app: &App, role: &str) -> Option<&'static str> {
+    let is_operator = role == OPERATOR_ROLE;
+    app.grants().iter().filter(|it| it.role == role).find_map(|grant| {
+        let (id, is_write) = (grant.relation, grant.right != Right::Read);
+        match limits(app, grant) {
+            Some(limits) if limits != Limits::DEFAULT => Some("has limits"),
+            _ if is_operator => None,
+            _ if is_write && app[id].is_device_table() => Some("writes rows"),
+            Some(_) => Some("has limits"),
+            _ if app.reads_claims(id) => Some("reads a slice"),
+            _ if app.policies().iter().any(|it| it.role == role) => Some("has a policy"),
+            _ => (is_write && !app.may_read(role, id)).then_some("writes what it may not read"),
+        }
+    })
+}
+
 /// Which roles are taken to be of devices and which of servers, if there are any.
 fn kinds_of_roles(app: &App) -> Option<String> {
     let (servers, devices) = app.roles().into_iter().partition(|role| app.may_write_tables(role));
@@ -155,10 +170,16 @@ pub fn policies(app: &App, chosen: impl Fn(RelationId) -> bool) -> Option<String
     let cells = |policy: &Policy| {
         let kind = if policy.is_restrictive { " (restrictive)" } else { "" };
         let (role, relation) = (policy.role.clone(), app[policy.relation].name.clone());
-        [format!("{}{kind}", policy.name), role, relation, app.condition_of(policy)]
+        let verb = if policy.is_for_reads { "read" } else { "write" };
+        [
+            format!("{}{kind}", policy.name),
+            role,
+            format!("{verb} {relation}"),
+            app.condition_of(policy),
+        ]
     };
     let rows = Vec::from_iter(app.policies().iter().filter(|it| chosen(it.relation)).map(cells));
-    (!rows.is_empty()).then(|| table(["policy", "lets", "write", "where"], rows))
+    (!rows.is_empty()).then(|| table(["policy", "lets", "do", "where"], rows))
 }
 
 fn policy_json(app: &App, policy: &Policy) -> serde_json::Value {
@@ -166,6 +187,7 @@ fn policy_json(app: &App, policy: &Policy) -> serde_json::Value {
         "name": policy.name,
         "role": policy.role,
         "relation": app[policy.relation].name,
+        "right": if policy.is_for_reads { "read" } else { "write" },
         "restrictive": policy.is_restrictive,
         "check": app.condition_of(policy),
     })
@@ -224,7 +246,7 @@ fn received(app: &App, view: RelationId) -> Vec<String> {
 /// The limits that bind a grant, if any do.
 fn limits(app: &App, grant: &Grant) -> Option<Limits> {
     let Right::Write(limits) = grant.right else { return None };
-    (limits != Limits::NONE && app[grant.relation].tally_kind().is_some()).then_some(limits)
+    (limits != Limits::NONE && !app[grant.relation].is_view()).then_some(limits)
 }
 
 fn verb(grant: &Grant) -> &'static str {

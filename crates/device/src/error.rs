@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftwood_flow::{QueryError, Withheld};
+use driftwood_flow::{EditError, QueryError, Withheld};
 use driftwood_protocol::{OpenError, device::DeviceError};
 
 use crate::sync::WrongUrl;
@@ -17,6 +17,14 @@ pub enum Error<S> {
     /// The application has no variable or view of this name.
     #[error("this application has no variable or view `{0}`; check the SQL file")]
     UnknownName(String),
+    /// The table has no column of this name.
+    #[error("`{table}` has no column `{column}`; check the SQL file")]
+    UnknownColumn {
+        /// The table's name.
+        table: String,
+        /// What was given.
+        column: String,
+    },
     /// The device does not hold the relation of this name.
     #[error("this device does not hold `{0}`; subscribe to it, or to all the variables under it")]
     NotHeld(String),
@@ -125,7 +133,9 @@ impl<S: DiskError> Error<S> {
                 | DeviceError::MayNotWrite(_)
                 | DeviceError::AgainstPolicy(_),
             ) => ErrorKind::Forbidden,
-            Self::Device(DeviceError::OverLimit(_)) => ErrorKind::OverLimit,
+            Self::Device(
+                DeviceError::OverLimit(_) | DeviceError::Row(EditError::RowTooLarge { .. }),
+            ) => ErrorKind::OverLimit,
             Self::Store(error) => error.kind(),
             Self::WritesLost
             | Self::Open(OpenError::Damaged(_))

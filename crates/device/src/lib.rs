@@ -8,7 +8,9 @@ mod queues;
 pub mod read;
 pub mod sync;
 mod token;
+mod write;
 
 pub use error::{DiskError, Error, ErrorKind};
 pub use queues::{Event, Queues};
 pub use token::{Token, only_device_role};
+pub use write::{Call, Columns, Operation};

@@ -133,7 +133,8 @@ impl Device {
     pub fn subscribe(&self, name: &str) -> Result<(), Error> {
         let relation = self.relation(name)?;
         // Games repeat this at each launch, when the disk may be full.
-        let is_held = self.state().core()?.subscribed().any(|held| held == relation);
+        let is_held =
+            self.state().core()?.subscribed().any(|held| held == self.app().feed_of(relation));
         let commit = if is_held { Commit::WhenThereIsRoom } else { Commit::Now(Term::Lasting) };
         self.transact_with(commit, |core, disk| core.subscribe(disk, relation))
     }
@@ -152,7 +153,7 @@ impl Device {
     /// The names of all that the token's role may subscribe to.
     pub fn readable(&self) -> Vec<String> {
         let (app, role) = (self.app(), self.state().token.identity.role.clone());
-        let readable = app.relations().filter(|&(id, _)| app.may_read(&role, id));
+        let readable = app.relations().filter(|&(id, _)| app.may_read(&role, app.feed_of(id)));
         readable.map(|(_, relation)| relation.name.clone()).collect()
     }
 

@@ -41,7 +41,7 @@ pub use config::Config;
 pub use days::Clock;
 pub use device::Device;
 pub use driftwood_device::sync::{Retry, SyncProgress, SyncReport};
-pub use driftwood_device::{ErrorKind, Event, read::Answer};
+pub use driftwood_device::{Columns, ErrorKind, Event, Operation, read::Answer};
 pub use driftwood_flow::{
     self as flow, App, Changes, Date, Key, Numeric, Row, Rows, TallyOp, Timestamp, Uuid, Value,
 };

@@ -1,9 +1,17 @@
 //! Writing. Cost: one small commit and two fsyncs for each call, however many writes it holds.
 
+use std::time::SystemTime;
+
+use driftwood_device::Call;
+use driftwood_flow::Generator;
+use driftwood_protocol::{
+    Storage,
+    device::{Device as Core, DeviceError},
+};
 use driftwood_store::Term;
 
 use crate::state::Commit;
-use crate::{Device, Error, Key, StoreError, TallyOp, Undelivered, WriteId};
+use crate::{Device, Error, Key, Operation, Row, StoreError, TallyOp, Undelivered, Value, WriteId};
 
 /// One write to one key of a tally, for [`Device::write`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +37,61 @@ impl<'a> Write<'a> {
 }
 
 impl Device {
+    /// Puts a row in a table that devices write, in place of any with its key. Returns it too, with the
+    /// defaults of the columns that were left out.
+    ///
+    /// ```no_run
+    /// # use driftwood::{Device, Error, Key};
+    /// # fn example(device: &Device) -> Result<(), Error> {
+    /// let (_, form) = device.insert_row("forms", [("team", "red".into()), ("note", "leak".into())])?;
+    /// let key = Key::new(form[..2].to_vec());
+    /// device.update_row("forms", key.clone(), [("done", true.into())])?;
+    /// device.delete_row("forms", key)?;
+    /// # Ok(())
+    /// # }
+    /// ```
+    pub fn insert_row<'a>(
+        &self,
+        table: &str,
+        row: impl IntoIterator<Item = (&'a str, Value)>,
+    ) -> Result<(WriteId, Row), Error> {
+        let (write, mut rows) = self.apply([Operation::insert(table, row)])?;
+        Ok((write, rows.remove(0)))
+    }
+
+    /// Changes some columns of a row that this device holds.
+    pub fn update_row<'a>(
+        &self,
+        table: &str,
+        key: impl Into<Key>,
+        columns: impl IntoIterator<Item = (&'a str, Value)>,
+    ) -> Result<WriteId, Error> {
+        Ok(self.apply([Operation::update(table, key, columns)])?.0)
+    }
+
+    /// Removes a row, if this device holds it.
+    pub fn delete_row(&self, table: &str, key: impl Into<Key>) -> Result<WriteId, Error> {
+        Ok(self.apply([Operation::delete(table, key)])?.0)
+    }
+
+    /// As [`Self::write`], for operations on rows and on tallies. Also returns the rows that it has
+    /// inserted, in order, with their defaults filled in.
+    pub fn apply(
+        &self,
+        operations: impl IntoIterator<Item = Operation>,
+    ) -> Result<(WriteId, Vec<Row>), Error> {
+        let (claims, now) = {
+            let state = self.state();
+            (state.token.identity.claims.clone(), (state.clock)())
+        };
+        let since_1970 = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let now_us = since_1970.as_micros().try_into().unwrap_or(i64::MAX);
+        let generator = Generator { subject: claims.subject(), now_us, random: &rand::random };
+        let call = Call::new(self.app(), operations, &generator)?;
+        let write = self.save(|core, disk| call.save(core, disk))?;
+        Ok((write, call.inserted_rows().cloned().collect()))
+    }
+
     /// Adds `amount` to a counter. Like every write, it is on disk when it returns.
     pub fn add(&self, tally: &str, key: impl Into<Key>, amount: i64) -> Result<WriteId, Error> {
         self.write(&[Write::add(tally, key, amount)])
@@ -97,9 +160,14 @@ impl Device {
         let resolve =
             |write: &Write| Ok((self.relation(write.tally)?, write.key.clone(), write.op));
         let writes = writes.iter().map(resolve).collect::<Result<Vec<_>, Error>>()?;
-        let commit = Commit::Now(Term::Provisional);
-        let try_to_save =
-            || self.transact_with(commit, |core, disk| core.write(disk, writes.iter().cloned()));
+        self.save(|core, disk| core.write(disk, writes.iter().cloned()))
+    }
+
+    fn save(
+        &self,
+        write: impl Fn(&mut Core, &mut dyn Storage) -> Result<WriteId, DeviceError>,
+    ) -> Result<WriteId, Error> {
+        let try_to_save = || self.transact_with(Commit::Now(Term::Provisional), &write);
         // A failed commit has the log folded in, which may be all the room that it needed.
         let save = || match try_to_save() {
             Err(Error::Store(StoreError::Full)) => try_to_save(),

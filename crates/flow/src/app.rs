@@ -23,13 +23,18 @@ pub use self::{
     identity::{ByRelation, RelationId},
     policy::{Policy, WriteCheck},
 };
-use crate::{Claim, Edition, Plan, Precision, Retention, TallyKind, Type, Value, view::edition};
+use crate::{
+    Claim, Edition, Generated, Plan, Precision, Retention, TallyKind, Type, Value, rows::Inner,
+    view::edition,
+};
 
 /// A checked application. Immutable.
 #[derive(Clone, Debug, Default)]
 pub struct App {
     relations: Vec<(RelationId, Relation)>,
     places: ByRelation<usize>,
+    /// The relations behind its [device tables](crate::rows), which are found only by id.
+    pub(crate) inner: BTreeMap<RelationId, Inner>,
     pub(crate) grants: Vec<Grant>,
     pub(crate) policies: Vec<Policy>,
     pub(crate) source: Arc<str>,
@@ -58,10 +63,10 @@ pub struct Relation {
     pub key_len: usize,
     /// Where its rows come from.
     pub definition: Definition,
-    /// Whether it is exported. Only a tally can be.
+    /// Whether it is exported. Only a tally or a device table can be.
     #[serde(skip_serializing_if = "Export::is_never")]
     pub export: Export,
-    /// Whether it is local or partitioned. Only a tally can be.
+    /// Whether it is local or partitioned. Only a tally or a device table can be.
     #[serde(skip_serializing_if = "Retention::is_default")]
     pub retention: Retention,
     /// The ids of the columns after the key.
@@ -73,12 +78,14 @@ pub struct Relation {
     /// The claims that its plan reads.
     #[serde(skip)]
     pub(crate) claims: Vec<Claim>,
+    #[serde(skip)]
+    pub(crate) reads_device_table: bool,
 }
 
 /// Where a relation's rows come from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub enum Definition {
-    /// Written by servers: add-wins rows whose columns merge separately.
+    /// Rows whose columns merge separately. Only servers write them, unless inserts [merge](Concurrent::Merge).
     Table(Concurrent),
     /// Written by anyone, devices too: a level for each key. Unless the kind is a set, one column
     /// follows the key, and holds the value.
@@ -94,6 +101,8 @@ pub enum Concurrent {
     PickOne,
     /// All of them: a multi-value register for each key.
     KeepAll,
+    /// Their join. That takes no dots, so devices write such a table too.
+    Merge,
 }
 
 /// A column of a relation.
@@ -113,6 +122,9 @@ pub struct Column {
     // Ids are hashes of columns, so a column without limits must serialize as if it had no such field.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub precision: Option<Precision>,
+    /// What the writer fills in, in place of `default`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub generated: Option<Generated>,
 }
 
 /// Something that a role may do with a relation.
@@ -131,7 +143,7 @@ pub struct Grant {
 pub enum Right {
     /// Reading, and subscribing.
     Read,
-    /// Writing. The limits apply to tallies.
+    /// Writing. The limits apply to tallies and device tables.
     Write(Limits),
 }
 
@@ -162,6 +174,7 @@ impl Column {
             default: Value::Null,
             merge: Merge::default(),
             precision: None,
+            generated: None,
         }
     }
 
@@ -191,7 +204,8 @@ impl App {
     /// The relation with this id. Index instead, if the id is known to be this application's.
     #[inline]
     pub fn get(&self, id: RelationId) -> Option<&Relation> {
-        self.places.get(id).map(|&place| &self.relations[place].1)
+        let declared = self.places.get(id).map(|&place| &self.relations[place].1);
+        declared.or_else(|| Some(&self.inner.get(&id)?.relation))
     }
 
     /// The variables that `relation` is derived from: just itself, if it is one.
@@ -212,14 +226,17 @@ impl App {
         self.grants.iter().map(|it| &it.role).chain(&self.exporters).map(String::as_str).collect()
     }
 
-    /// Whether `role` may read `relation`.
+    /// Whether `role` may read `relation`. One that [is confined](Self::is_confined) may read only the table's feed.
     pub fn may_read(&self, role: &str, relation: RelationId) -> bool {
-        self.rights(role, relation).any(|right| right == Right::Read)
+        let fed = self.table_fed_by(relation);
+        self.rights(role, fed.unwrap_or(relation)).any(|right| right == Right::Read)
+            && (fed.is_some() || !self.is_confined(role, relation))
     }
 
-    /// Whether `role` may write some table. Nothing limits that, so it is a role for servers.
+    /// Whether `role` may write some table that is not for devices. Nothing limits that, so it is a role for servers.
     pub fn may_write_tables(&self, role: &str) -> bool {
-        let is_table = |relation: &Relation| matches!(relation.definition, Definition::Table(_));
+        let is_table =
+            |it: &Relation| matches!(it.definition, Definition::Table(_)) && !it.is_device_table();
         self.relations()
             .any(|(id, relation)| is_table(relation) && self.may_write(role, id).is_some())
     }
@@ -291,6 +308,7 @@ impl App {
         self.uses_days |= relation.uses_days();
         self.relations.push((id, relation));
         self.relations[place].1.form = edition::form(self, id);
+        self.add_inner_relations(id);
         id
     }
 
@@ -343,6 +361,7 @@ impl Relation {
             heading,
             form: 0,
             claims,
+            reads_device_table: false,
         }
     }
 

@@ -11,6 +11,8 @@ pub struct Claims {
     subject: ArcStr,
     /// `None` if there are none, so that equal claims compare equal.
     named: Option<Arc<Map<String, Json>>>,
+    /// Empty but where the feed of a device table is sliced. No SQL reads it.
+    role: ArcStr,
 }
 
 impl Claims {
@@ -22,7 +24,7 @@ impl Claims {
 
     /// A subject without named claims.
     pub fn new(subject: &str) -> Self {
-        Self { subject: subject.into(), named: None }
+        Self { subject: subject.into(), ..Self::default() }
     }
 
     /// From the payload of a token, less the [reserved](Self::RESERVED) fields.
@@ -31,7 +33,7 @@ impl Claims {
             let repeats_the_subject = name == "sub" && value == subject;
             !repeats_the_subject && !Self::RESERVED.contains(&name.as_str())
         });
-        Self { subject: subject.into(), named: (!payload.is_empty()).then(|| Arc::new(payload)) }
+        Self { named: (!payload.is_empty()).then(|| Arc::new(payload)), ..Self::new(subject) }
     }
 
     /// Adds or replaces a claim: `with("game", "chess")`, or `with("teams", ["red", "blue"])`.
@@ -39,6 +41,16 @@ impl Claims {
     pub fn with(mut self, name: &str, value: impl Into<Json>) -> Self {
         Arc::make_mut(self.named.get_or_insert_default()).insert(name.into(), value.into());
         self
+    }
+
+    /// The same claims, for slicing device tables by the policies of `role`.
+    #[must_use]
+    pub fn in_role(&self, role: &str) -> Self {
+        Self { role: role.into(), ..self.clone() }
+    }
+
+    pub(crate) fn role(&self) -> &str {
+        &self.role
     }
 
     /// What `auth.uid()` gives: the subject as the cluster knows it.

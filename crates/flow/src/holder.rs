@@ -5,6 +5,7 @@
 //! everything, it reads as that replica does.
 
 mod days;
+mod rows;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -63,6 +64,10 @@ pub struct Holder {
     computed: Vec<Maintained>,
     watches: Watches,
     claims: Claims,
+    /// The held relations whose edition is another than in its own application.
+    foreign: BTreeSet<RelationId>,
+    /// The join of its own writes to each key of a device table, until edges have sent them back.
+    own_rows: BTreeMap<(RelationId, Key), crate::rows::State>,
 }
 
 /// Why a holder cannot show a relation that it holds or computes.
@@ -85,7 +90,7 @@ pub enum Withheld {
 }
 
 impl Holder {
-    /// A holder of nothing but the local tallies.
+    /// A holder of nothing but the local tallies and tables.
     pub fn new(app: Arc<App>) -> Self {
         let tallies = Tallies::new(&app);
         let mut holder = Self {
@@ -96,6 +101,8 @@ impl Holder {
             computed: Vec::new(),
             watches: Watches::default(),
             claims: Claims::default(),
+            foreign: BTreeSet::new(),
+            own_rows: BTreeMap::new(),
         };
         app.relations().filter(|(_, it)| it.is_local()).for_each(|(id, _)| holder.hold(id));
         holder
@@ -111,6 +118,7 @@ impl Holder {
     pub fn set_claims(&mut self, claims: &Claims) {
         if std::mem::replace(&mut self.claims, claims.clone()) != *claims {
             self.hold_again();
+            self.review_computed_rows();
         }
     }
 
@@ -138,11 +146,14 @@ impl Holder {
     pub fn set_awaited(&mut self, relation: RelationId, is_awaited: bool) {
         if is_awaited {
             self.awaited.insert(relation);
-        } else if self.awaited.remove(&relation) && self.computed_view(relation).is_some() {
-            self.pass_on_rises();
-            self.tell_watchers(relation, Sign::Removed);
-            self.computed.iter_mut().for_each(|views| views.forget(relation));
-            self.tell_watchers(relation, Sign::Added);
+        } else if self.awaited.remove(&relation) {
+            if self.computed_view(relation).is_some() {
+                self.pass_on_rises();
+                self.tell_watchers(relation, Sign::Removed);
+                self.computed.iter_mut().for_each(|views| views.forget(relation));
+                self.tell_watchers(relation, Sign::Added);
+            }
+            self.review_computed_rows();
         }
     }
 
@@ -172,8 +183,14 @@ impl Holder {
         let source = if self.app.only_adds_columns(source, relation) { &self.app } else { source };
         let held =
             Held::new(source, relation, &self.app[relation], &self.claims, &mut self.tallies);
+        match self.app.has_edition(source.edition(relation)) {
+            true => self.foreign.remove(&relation),
+            false => self.foreign.insert(relation),
+        };
         self.held.insert(relation, held);
         self.tell_watchers(relation, Sign::Added);
+        self.follow_holding(relation);
+        self.review_computed_rows();
         self.compute_more_views();
     }
 
@@ -214,6 +231,12 @@ impl Holder {
         let held = self.held.get_mut(&relation).expect("it is held");
         if is_computed {
             return change(held, &mut self.tallies, &mut ());
+        }
+        if let Some(table) = self.app.table_fed_by(relation) {
+            let mut changes = Batch::default();
+            let outcome = change(held, &mut self.tallies, &mut changes);
+            self.follow_feed(table, &changes);
+            return outcome;
         }
         let is_table = matches!(self.app[relation].definition, Definition::Table(_));
         if !is_table || self.computed.is_empty() {
@@ -314,9 +337,11 @@ impl Holder {
     fn compute_more_views(&mut self) {
         let is_ready = |&(id, relation): &(_, &Relation)| match &relation.definition {
             Definition::View(plan) => {
-                !self.app.is_sliced(id)
+                self.can_compute(id, plan)
                     && self.computed_view(id).is_none()
-                    && (!self.held.contains_key(&id) || self.awaited.contains(&id))
+                    && (!self.held.contains_key(&id)
+                        || self.awaited.contains(&id)
+                        || self.prefers_to_compute(id))
                     && plan.variables().iter().all(|id| self.held.contains_key(id))
             }
             _ => false,
@@ -325,7 +350,8 @@ impl Holder {
         if !views.is_empty() {
             views.iter().for_each(|&view| self.tell_watchers(view, Sign::Removed));
             let rows_of = |table| self.held[&table].view.read(table).expect("it is held");
-            self.computed.push(Maintained::of_variables(
+            self.computed.push(Maintained::of_variables_for(
+                Some(&self.claims),
                 &self.app,
                 &views,
                 Purpose::Serving,

@@ -173,7 +173,7 @@ impl JoinCheck {
         let mut trials = Vec::new();
         for (view, _) in app.relations().filter(|&(id, _)| is_bounded(&app, id)) {
             // A sliced view is read through a publication too.
-            let is_published = app.is_sliced(view);
+            let is_published = app.reads_claims(view);
             trials.push(Trial { view, is_published, is_new: !app.reads_alike(old, view) });
             let is_new = !(app.keeps_state_of(old, view) && old.is_for_devices(view));
             trials.extend(app.is_for_devices(view).then_some(Trial {
@@ -200,7 +200,11 @@ impl JoinCheck {
     pub fn run(mut self) -> Result<(), LargeJoin> {
         let (app, catalog) = (&*self.app, &*self.catalog);
         let rows_of = |id| {
-            let rows = Sorted::Table { table: catalog.table(id), relation: &app[id], census: None };
+            let rows = Sorted::Table {
+                table: catalog.table(app.stored_as(id)),
+                relation: &app[id],
+                census: None,
+            };
             Rows::of_variable(rows, app[id].columns.len())
         };
         // Each view may be in proportion to a table, and all of them together far out of it.

@@ -4,9 +4,13 @@
 //! merged and raised, in whatever order. Cost: that of what changes, not of what is held.
 
 mod days;
+mod rows;
 mod slices;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use driftwood_lattice::{DotSet, Level, table::Transition};
 
@@ -73,6 +77,8 @@ struct Derived {
     censuses: BTreeMap<RelationId, Census>,
     /// Changes of the table being merged that have not yet been passed on.
     table_changes: Batch<Row>,
+    /// The keys of device tables that have several versions.
+    contested: BTreeSet<(RelationId, Key)>,
     maintained: Vec<Maintained>,
     /// The sliced views that have been read, which are not among those.
     sliced: BTreeMap<RelationId, SlicedView>,
@@ -106,6 +112,7 @@ impl Replica {
             tallies: Tallies::new(&app),
             censuses: BTreeMap::new(),
             table_changes: Batch::default(),
+            contested: BTreeSet::new(),
             maintained: Vec::new(),
             sliced: BTreeMap::new(),
             publications: BTreeMap::new(),
@@ -254,7 +261,7 @@ impl Replica {
             Some(tally) => {
                 Rows::of_variable(Sorted::Tally(tally), self.app()[relation].columns.len())
             }
-            None if self.app().is_sliced(relation) => {
+            None if self.app().reads_claims(relation) => {
                 Rows::withheld(self.app()[relation].columns.len())
             }
             None if self.app()[relation].is_view() => {
@@ -298,7 +305,7 @@ impl Replica {
     /// Includes `relation` in [`Step::changes`] from now on, and maintains it if it is a view.
     pub fn watch(&mut self, relation: RelationId) {
         self.derived.pass_on_rises();
-        if self.app().is_sliced(relation) {
+        if self.app().reads_claims(relation) {
             return;
         }
         if self.app()[relation].is_view() && self.derived.read_view(relation).is_none() {
@@ -366,7 +373,7 @@ impl Replica {
         derived.tallies.declare(&app);
         for (id, table) in app.relations().filter(|&(id, now)| old.get(id) != Some(now)) {
             if matches!(table.definition, Definition::Table(_)) {
-                let rows = visible::rows_from(self.catalog.table(id), table, &[]);
+                let rows = visible::rows_from(self.catalog.table(app.stored_as(id)), table, &[]);
                 derived.censuses.insert(id, rows.collect());
             }
         }
@@ -394,7 +401,7 @@ impl Replica {
         let is_missing = |view: &RelationId| {
             (self.maintains_all || wanted.contains(view)) && self.derived.read_view(*view).is_none()
         };
-        let missing = views.filter(|&view| !self.app().is_sliced(view)).filter(is_missing);
+        let missing = views.filter(|&view| !self.app().reads_claims(view)).filter(is_missing);
         let missing = Vec::from_iter(missing);
         if !missing.is_empty() {
             self.maintain(&missing);
@@ -452,9 +459,13 @@ impl Derived {
 impl Observer for Derived {
     fn transition(&mut self, table: RelationId, transition: &Transition<Row>) {
         let Some(relation) = self.app.get(table) else { return };
-        visible::push_changes(transition, relation, &mut self.table_changes);
+        let device_table = self.app.table_stored_as(table);
+        match device_table {
+            Some(device_table) => self.version_changed(device_table, transition),
+            None => visible::push_changes(transition, relation, &mut self.table_changes),
+        }
         if self.table_changes.is_full() {
-            self.pass_on_table_changes(table);
+            self.pass_on_table_changes(device_table.unwrap_or(table));
         }
         for publication in all_publications(&mut self.publications, &mut self.sliced) {
             publication.transition(table, transition, &mut self.tallies);
@@ -462,10 +473,12 @@ impl Observer for Derived {
     }
 
     fn table_merged(&mut self, table: RelationId, died: &DotSet) {
+        let device_table = self.app.table_stored_as(table);
         if !self.table_changes.is_empty() {
-            self.pass_on_table_changes(table);
+            self.pass_on_table_changes(device_table.unwrap_or(table));
         }
         for publication in all_publications(&mut self.publications, &mut self.sliced) {
+            device_table.inspect(|&it| publication.table_merged(it, died, &mut self.tallies));
             publication.table_merged(table, died, &mut self.tallies);
         }
     }
@@ -485,6 +498,6 @@ fn read_table<'a>(
     id: RelationId,
 ) -> Rows<'a> {
     let (relation, census) = (&app[id], censuses.get(&id));
-    let table = Sorted::Table { table: catalog.table(id), relation, census };
+    let table = Sorted::Table { table: catalog.table(app.stored_as(id)), relation, census };
     Rows::of_variable(table, relation.columns.len())
 }

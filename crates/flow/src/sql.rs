@@ -122,7 +122,7 @@ fn compile(source: &str, misreadings: &Misreadings) -> Outcome<App> {
     exporters.iter().for_each(|role| draft.grant_export(&name_of(role)));
     let mut app = draft.finish();
     policies.iter().try_for_each(|policy| policy.apply(&mut app))?;
-    policies.iter().try_for_each(|policy| policy.check_among_all(&app))?;
+    policies.iter().try_for_each(|policy| policy.check_among_all(&mut app))?;
     app.source = source.into();
     Ok(app)
 }

@@ -7,6 +7,8 @@
 use std::{cmp::Ordering, fmt};
 
 use bytes::Bytes;
+use driftwood_flow::{App, Key, Relation, RowWrite};
+use driftwood_lattice::Lane;
 use serde::{Deserialize, Serialize};
 
 use crate::{Cell, LedgerId, Run, Updates, WireError, cell::mix, stored};
@@ -136,6 +138,19 @@ pub struct Update {
     pub cell: Cell,
     /// What it adds, or offers as a maximum.
     pub amount: u64,
+}
+
+impl Update {
+    /// A write to a row of a device table.
+    pub fn of_row(write: &RowWrite) -> Self {
+        let key = Key::new(write.encode().iter().cloned());
+        Self { cell: Cell { tally: write.table, lane: Lane::Up, key }, amount: 1 }
+    }
+
+    /// Whether it is one.
+    pub fn is_of_row(&self, app: &App) -> bool {
+        app.get(self.cell.tally).is_some_and(Relation::is_device_table)
+    }
 }
 
 /// Names the updates of one writer that lie above `after`, up to and including `last`.

@@ -18,9 +18,15 @@ pub struct Cell {
 
 impl Cell {
     /// The kind of the cell's tally, or `None` if `app` has no such cell. A local tally has none.
+    /// The writes to a device table are like a set that only grows.
     pub(crate) fn kind(&self, app: &App) -> Option<TallyKind> {
-        let relation = app.get(self.tally).filter(|relation| relation.accepts_key(&self.key))?;
-        relation.tally_kind().filter(|kind| kind.accepts(self.lane, 0) && !relation.is_local())
+        let relation = app.get(self.tally)?;
+        let kind = match relation.tally_kind() {
+            Some(kind) => relation.accepts_key(&self.key).then_some(kind),
+            None => (relation.is_device_table() && relation.accepts_row_write(&self.key))
+                .then_some(TallyKind::GrowSet),
+        };
+        kind.filter(|kind| kind.accepts(self.lane, 0) && !relation.is_local())
     }
 
     /// A hash that is the same on every machine.

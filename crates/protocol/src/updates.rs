@@ -9,12 +9,12 @@ mod positions;
 use std::{borrow::Cow, cell::LazyCell, collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Combine, Limits, RelationId, TallyKind};
+use driftwood_flow::{App, Combine, Limits, RelationId, RowWrite, TallyKind};
 use foldhash::{HashMap, HashMapExt};
 use positions::Positions;
 use serde::Serialize;
 
-use crate::{Mark, Refusal, Update, WireError, cell::CellList, stored, wire};
+use crate::{Cell, Mark, Refusal, Update, WireError, cell::CellList, stored, wire};
 
 /// A run of updates, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -129,6 +129,15 @@ impl Updates {
             updates.push(Update { cell: cells[at].clone(), amount })
         });
         updates
+    }
+
+    /// Its writes to the rows of device tables, each once. A cell that no update names is no write.
+    pub fn row_writes(&self, app: &App) -> Vec<RowWrite> {
+        let is_written = |(cell, ones): &(Cell, &u16)| {
+            **ones > 0 && app.get(cell.tally).is_some_and(|it| it.is_device_table())
+        };
+        let cells = self.cells().iter().zip(&self.ones).filter(is_written);
+        cells.filter_map(|(cell, _)| RowWrite::decode(cell.tally, &cell.key)).collect()
     }
 
     /// How many updates there are.
@@ -373,7 +382,6 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
-    use crate::Cell;
 
     #[test]
     fn positions_of_every_width_read_back() {

@@ -58,17 +58,18 @@ impl Answer {
         Self::with_values(json, removed.iter().chain(&added).flat_map(|row: &Row| row.iter()))
     }
 
-    /// Each write's values are its number and then its key. The `doubt` is among them if it lies in this page.
+    /// Each write's values are its number, its key and its columns. The `doubt` is among them if it lies in this page.
     pub fn undelivered(after: u64, writes: &[Undelivered], doubt: Option<WriteId>) -> Self {
         let last = writes.last().map_or(u64::MAX, |it| it.write.0);
         let doubt = doubt.map(|it| it.0).filter(|&it| after < it && it <= last);
-        let describe = |Undelivered { write, reason, tally, key, op }: &Undelivered| {
+        let describe = |Undelivered { write, reason, tally, key, operation, columns, .. }: &_| {
             json!({
                 "write": write.0,
                 "reason": reason.name(),
-                "operation": op.name(),
+                "operation": operation,
                 "variable": tally,
                 "keyLength": key.len(),
+                "names": Vec::from_iter(columns.iter().map(|it| &it.0)),
             })
         };
         let json = json!({ "writes": Vec::from_iter(writes.iter().map(describe)), "doubt": doubt });
@@ -76,6 +77,7 @@ impl Answer {
         for write in writes {
             let number = write.op.number().map_or(Value::Null, Value::Int);
             let all = [&number].into_iter().chain(write.key.iter());
+            let all = all.chain(write.columns.iter().map(|it| &it.1));
             all.for_each(|value| values::encode(value, &mut answer.values));
         }
         answer
@@ -92,6 +94,7 @@ impl Answer {
             "writers": status.writers,
             "forks": status.forks,
             "blind": status.blind,
+            "overruled": status.overruled,
         }))
     }
 
@@ -127,6 +130,7 @@ impl Answer {
         };
         let relation = |(_, it): (_, &Relation)| {
             let (operations, value): (&[&str], _) = match it.tally_kind() {
+                None if it.is_device_table() => (&["insertRow", "updateRow", "deleteRow"], "never"),
                 None => (&[], "never"),
                 Some(TallyKind::Counter | TallyKind::PnCounter) => (&["add"], "bigint"),
                 Some(TallyKind::Set) => (&["insert", "remove"], "boolean"),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftwood_device::sync::{Retry, Schedule};
-use driftwood_device::{Error, read};
+use driftwood_device::{Error, Operation as Resolved, read};
 use driftwood_flow::{App, Key, TallyOp, Value};
 use serde::Deserialize;
 
@@ -21,6 +21,8 @@ pub enum Call {
     Subscribe(String),
     Unsubscribe(String),
     Write(Vec<Write>),
+    /// A write that is answered with the row.
+    InsertRow(Write),
     Undelivered(u64),
     Discard(u64),
     Rows(Query),
@@ -58,9 +60,11 @@ pub struct Options {
 #[derive(Deserialize)]
 pub struct Write {
     operation: Operation,
-    variable: String,
+    pub variable: String,
     key: Vec<Given>,
     number: Option<Given>,
+    #[serde(default)]
+    columns: BTreeMap<String, Given>,
 }
 
 #[derive(Deserialize)]
@@ -70,6 +74,9 @@ enum Operation {
     Insert,
     Remove,
     Offer,
+    InsertRow,
+    UpdateRow,
+    DeleteRow,
 }
 
 #[derive(Deserialize)]
@@ -123,16 +130,21 @@ impl Options {
 }
 
 impl Write {
-    pub fn resolve<S>(&self, app: &App) -> Result<(&str, Key, TallyOp), Error<S>> {
+    pub fn resolve<S>(&self, app: &App) -> Result<Resolved, Error<S>> {
+        let (name, relation) = (self.variable.clone(), &app[read::relation(app, &self.variable)?]);
+        let (key, columns) =
+            (values::key(relation, &self.key)?, values::columns(relation, &self.columns)?);
         let number = || values::integer(self.number.as_ref().unwrap_or(&Given::Null));
         let op = match self.operation {
+            Operation::InsertRow => return Ok(Resolved::Insert(name, columns)),
+            Operation::UpdateRow => return Ok(Resolved::Update(name, key, columns)),
+            Operation::DeleteRow => return Ok(Resolved::Delete(name, key)),
             Operation::Add => TallyOp::Add(number().map_err(Error::Config)?),
             Operation::Insert => TallyOp::Insert,
             Operation::Remove => TallyOp::Remove,
             Operation::Offer => TallyOp::Offer(number().map_err(Error::Config)?),
         };
-        let relation = &app[read::relation(app, &self.variable)?];
-        Ok((&self.variable, values::key(relation, &self.key)?, op))
+        Ok(Resolved::Tally(name, key, op))
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use driftwood::{Config, Device, Error, Listener, Write, WriteId};
+use driftwood::{Config, Device, Error, Listener, WriteId};
 use driftwood_device::sync::Schedule;
 use napi::bindgen_prelude::{Buffer, FnArgs, Function};
 use napi::threadsafe_function::ThreadsafeFunctionCallMode;
@@ -117,11 +117,13 @@ impl Opened {
             }
             Call::Unsubscribe(name) => device.unsubscribe(&name).map(done),
             Call::Write(writes) => {
-                let writes = writes.iter().map(|write| {
-                    write.resolve(app).map(|(tally, key, op)| Write::new(tally, key, op))
-                });
+                let writes = writes.iter().map(|write| write.resolve(app));
                 let writes = writes.collect::<Result<Vec<_>, Error>>()?;
-                device.write(&writes).map(|write| Answer::plain(write.0))
+                device.apply(writes).map(|(write, _)| Answer::plain(write.0))
+            }
+            Call::InsertRow(write) => {
+                let (_, rows) = device.apply([write.resolve(app)?])?;
+                Ok(Answer::rows(app, &write.variable, &rows))
             }
             Call::Undelivered(after) => {
                 let writes = device.undelivered(WriteId(after))?;

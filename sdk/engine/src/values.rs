@@ -3,9 +3,11 @@
 //! Invariant: a value arrives exactly, or is refused. So numbers come as text, and the column's type
 //! decides what they are.
 
+use std::collections::BTreeMap;
+
 use base64::{Engine, prelude::BASE64_STANDARD};
-use driftwood_device::Error;
-use driftwood_flow::{Key, Relation, Type, Value};
+use driftwood_device::{Columns, Error};
+use driftwood_flow::{Column, Key, Relation, Type, Value};
 use serde::Deserialize;
 
 /// Beyond this a `number` may already have been rounded.
@@ -43,8 +45,7 @@ pub fn key<'a, S>(
     let (mut columns, mut values) = (relation.columns.iter(), Vec::new());
     for given in given {
         let column = columns.next().ok_or_else(|| Error::WrongPlace(relation.name.clone()))?;
-        let wrong = |why| Error::Config(format!("`{}` of `{}`: {why}", column.name, relation.name));
-        values.push(convert(given, column.ty).map_err(wrong)?);
+        values.push(of_column(relation, column, given)?);
     }
     Ok(Key::new(values))
 }
@@ -59,6 +60,21 @@ pub fn parameter(given: &Given) -> Result<Value, String> {
         Given::Bytes(_) => Type::Bytes,
     };
     convert(given, ty)
+}
+
+/// The values of the columns of `table` that are named.
+pub fn columns<S>(table: &Relation, given: &BTreeMap<String, Given>) -> Result<Columns, Error<S>> {
+    let named = |(name, given): (&String, _)| {
+        let unknown = || Error::UnknownColumn { table: table.name.clone(), column: name.clone() };
+        let column = &table.columns[table.column(name).ok_or_else(unknown)?];
+        Ok((name.clone(), of_column(table, column, given)?))
+    };
+    given.iter().map(named).collect()
+}
+
+fn of_column<S>(relation: &Relation, column: &Column, given: &Given) -> Result<Value, Error<S>> {
+    let wrong = |why| Error::Config(format!("`{}` of `{}`: {why}", column.name, relation.name));
+    convert(given, column.ty).map_err(wrong)
 }
 
 pub fn integer(given: &Given) -> Result<i64, String> {

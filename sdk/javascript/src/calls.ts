@@ -13,6 +13,14 @@ export interface TaggedQuery {
   limit?: number | undefined;
 }
 
+export interface TaggedWrite {
+  operation: Operation;
+  variable: string;
+  key: Tagged[];
+  number: Tagged;
+  columns: Record<string, Tagged>;
+}
+
 export type EngineCall =
   | { describe: string }
   | { open: Settings }
@@ -20,7 +28,8 @@ export type EngineCall =
   | { sync: null }
   | { subscribe: string }
   | { unsubscribe: string }
-  | { write: { operation: Operation; variable: string; key: Tagged[]; number: Tagged }[] }
+  | { write: TaggedWrite[] }
+  | { insertRow: TaggedWrite }
   | { undelivered: number }
   | { discard: number }
   | { rows: TaggedQuery }

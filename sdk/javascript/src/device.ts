@@ -1,7 +1,8 @@
-import type { Answer, Call, Connection, Settings, Synced } from "./calls.js";
+import type { Answer, Call, Connection, Settings, Synced, TaggedWrite } from "./calls.js";
 import { CLOSED, DriftwoodError, invalid } from "./error.js";
 import type {
   Change,
+  Columns,
   Integer,
   Name,
   Operation,
@@ -11,20 +12,22 @@ import type {
   Status,
   SyncReport,
   Taking,
+  TallyOperation,
   Undelivered,
   Untyped,
   Value,
   Write,
 } from "./types.js";
-import { Reader, tag, tagKey } from "./values.js";
+import { Reader, tag, tagKey, type Tagged } from "./values.js";
 
 const SYNC_INTERVAL_MS = 30_000;
 
 interface AnyWrite {
   operation: Operation;
   variable: string;
-  key: unknown;
+  key?: unknown;
   number?: Integer;
+  columns?: object;
 }
 
 /** Ends a stream, even while it waits. */
@@ -102,6 +105,26 @@ export class Device<S extends Schema = Untyped> {
     return this.#write([{ operation: "offer", variable, key, number }]);
   }
 
+  /** Puts a row in a table. Gives it, with the defaults of the columns that were left out. */
+  async insertRow<N extends Taking<S, "insertRow">>(table: N, columns: Columns<S[N]>): Promise<S[N]["row"]> {
+    const answer = await this.#call({ insertRow: tagWrite({ operation: "insertRow", variable: table, columns }) });
+    return (await rowsOf(answer))[0] as S[N]["row"];
+  }
+
+  /** Changes some columns of a row that this device holds. */
+  updateRow<N extends Taking<S, "updateRow">>(
+    table: N,
+    key: Readonly<S[N]["key"]>,
+    columns: Columns<S[N]>,
+  ): Promise<number> {
+    return this.#write([{ operation: "updateRow", variable: table, key, columns }]);
+  }
+
+  /** Removes a row, if this device holds it. */
+  deleteRow<N extends Taking<S, "deleteRow">>(table: N, key: Readonly<S[N]["key"]>): Promise<number> {
+    return this.#write([{ operation: "deleteRow", variable: table, key }]);
+  }
+
   /** Saves all of `writes` in one commit, or none. Gives how many the device has ever saved. */
   write(writes: readonly Write<S>[]): Promise<number> {
     return this.#write(writes);
@@ -109,12 +132,14 @@ export class Device<S extends Schema = Untyped> {
 
   /** The first writes after the number `after` that are not safe. Empty if there are no more. */
   async undelivered(after = 0): Promise<Undelivered[]> {
-    type Head = Omit<Extract<Undelivered, { key: unknown }>, "key" | "number"> & { keyLength: number };
+    type Head = Omit<Extract<Undelivered, { key: unknown }>, "key" | "number"> & { keyLength: number; names: string[] };
     const answer = await this.#call({ undelivered: after });
     const [{ writes, doubt }, values] = [answer.json as { writes: Head[]; doubt: number | null }, valuesOf(answer)];
-    const all = writes.map(({ keyLength, ...write }): Undelivered => {
+    const all = writes.map(({ keyLength, names, ...write }): Undelivered => {
       const number = values.value() as bigint | null;
-      return { ...write, number, key: Array.from({ length: keyLength }, () => values.value()) };
+      const key = Array.from({ length: keyLength }, () => values.value());
+      const columns = Object.fromEntries(names.map((name) => [name, values.value()]));
+      return { ...write, number, key, ...(names.length > 0 && { columns }) };
     });
     if (doubt !== null) all.unshift({ write: doubt, reason: "in_doubt" });
     return all.sort((a, b) => a.write - b.write);
@@ -127,9 +152,8 @@ export class Device<S extends Schema = Untyped> {
 
   /** The rows of a variable or view, in order. */
   async rows<N extends Name<S>>(name: N, { key, after, limit }: Query<S[N]> = {}): Promise<S[N]["row"][]> {
-    const last = after && Object.fromEntries(Object.entries(after).map(([column, it]) => [column, tag(it)]));
-    const answer = await this.#call({ rows: { name, key: tagKey(key ?? []), after: last, limit: whole(limit) } });
-    return rowsOf(answer);
+    const last = after && tagColumns(after);
+    return rowsOf(await this.#call({ rows: { name, key: tagKey(key ?? []), after: last, limit: whole(limit) } }));
   }
 
   /** Answers one `SELECT` from what the device holds. `$1` stands for the first of `parameters`. */
@@ -157,7 +181,7 @@ export class Device<S extends Schema = Untyped> {
   }
 
   /** What this device knows of one key of a counter, set, flag, maximum or minimum, subscribed or not. */
-  async value<N extends Taking<S, Operation>>(variable: N, key: Readonly<S[N]["key"]>): Promise<S[N]["value"]> {
+  async value<N extends Taking<S, TallyOperation>>(variable: N, key: Readonly<S[N]["key"]>): Promise<S[N]["value"]> {
     return valuesOf(await this.#call({ value: { name: variable, key: tagKey(key) } })).value();
   }
 
@@ -232,10 +256,7 @@ export class Device<S extends Schema = Untyped> {
   }
 
   async #write(writes: readonly AnyWrite[]): Promise<number> {
-    const write = writes.map(({ operation, variable, key, number = operation === "add" ? 1 : null }) => {
-      return { operation, variable, key: tagKey(key), number: tag(number) };
-    });
-    return (await this.#call({ write })).json as number;
+    return (await this.#call({ write: writes.map(tagWrite) })).json as number;
   }
 
   #unlisten({ id, generation }: { id: number; generation: number }): void {
@@ -276,6 +297,20 @@ export class Device<S extends Schema = Untyped> {
     }
     return undefined;
   }
+}
+
+function tagWrite({ operation, variable, key, number, columns = {} }: AnyWrite): TaggedWrite {
+  return {
+    operation,
+    variable,
+    key: operation === "insertRow" ? [] : tagKey(key),
+    number: tag(number === undefined ? (operation === "add" ? 1 : null) : number),
+    columns: tagColumns(columns),
+  };
+}
+
+function tagColumns(columns: object): Record<string, Tagged> {
+  return Object.fromEntries(Object.entries(columns).map(([column, it]) => [column, tag(it)]));
 }
 
 function valuesOf(answer: Answer): Reader {

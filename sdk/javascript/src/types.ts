@@ -7,7 +7,16 @@ export type Integer = bigint | number;
 /** A value as it may be given. A `Date` stands for a `TIMESTAMPTZ`. */
 export type Given = Value | Date;
 
-export type Operation = "add" | "insert" | "remove" | "offer";
+export type TallyOperation = "add" | "insert" | "remove" | "offer";
+
+export type Operation = TallyOperation | "insertRow" | "updateRow" | "deleteRow";
+
+/** Some columns of a row, by name. Whether a value fits its column exactly is checked when it is written. */
+export type Columns<R extends Relation> = {
+  readonly [C in keyof R["row"]]?: R["row"][C] | AlsoGiven<R["row"][C]>;
+};
+
+type AlsoGiven<T> = T extends bigint ? number : T extends string ? Date | bigint : never;
 
 /** The types of one variable or view. */
 export interface Relation {
@@ -39,12 +48,19 @@ type WriteOf<S extends Schema, O extends Operation> = {
   [N in Taking<S, O>]: { operation: O; variable: N; key: Readonly<S[N]["key"]> };
 }[Taking<S, O>];
 
-/** One operation on one key. */
+type ColumnsOf<S extends Schema, O extends Operation> = {
+  [N in Taking<S, O>]: { operation: O; variable: N; columns: Columns<S[N]> };
+}[Taking<S, O>];
+
+/** One operation on one key or row. */
 export type Write<S extends Schema = Untyped> =
   | (WriteOf<S, "add"> & { number?: Integer })
   | (WriteOf<S, "offer"> & { number: Integer })
   | WriteOf<S, "insert">
-  | WriteOf<S, "remove">;
+  | WriteOf<S, "remove">
+  | ColumnsOf<S, "insertRow">
+  | (ColumnsOf<S, "updateRow"> & WriteOf<S, "updateRow">)
+  | WriteOf<S, "deleteRow">;
 
 export interface Query<R extends Relation> {
   /** Only the rows that start with these values. */
@@ -82,6 +98,8 @@ export interface Status {
   forks: number;
   /** How many inserts and removes it has made in a set that its role may not read. Each may have no effect. */
   blind: number;
+  /** How many inserts of rows have had no effect, and are not yet discarded. */
+  overruled: number;
 }
 
 /** How a sync ended, if any edge served it. */
@@ -107,11 +125,13 @@ export interface SyncReport extends Pick<Status, "inDoubt" | "waiting" | "refuse
 export type Undelivered =
   | {
       write: number;
-      reason: "pending" | "waiting" | "refused";
-      operation: Operation;
+      reason: "pending" | "waiting" | "refused" | "overruled";
+      operation: TallyOperation | "update" | "delete";
       variable: string;
       key: Value[];
       number: bigint | null;
+      /** What an insert or an update puts in a row, after the key. */
+      columns?: Record<string, Value>;
     }
   | { write: number; reason: "in_doubt" };
 

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use driftwood::{Row, WriteId};
 
 use crate::{
-    Listener, Options, PickledRows, Rows, SyncWatch, Value, Write, bell::Bell, error::Result,
-    sync::Syncer, values,
+    Listener, NamedValue, Options, PickledRows, Rows, SyncWatch, Value, Write, bell::Bell,
+    error::Result, sync::Syncer, values,
 };
 
 /// A replica in a folder. Any thread may use it.
@@ -41,6 +41,8 @@ pub struct Status {
     pub expired: u64,
     /// How many inserts and removes it has made in a set that its role may not read. Each may have no effect.
     pub blind: u64,
+    /// How many inserts of rows have had no effect, and are not yet discarded.
+    pub overruled: u64,
 }
 
 #[uniffi::export]
@@ -78,7 +80,14 @@ impl Device {
     /// Saves all of `writes` in one commit, or none. Returns how many the device has ever saved.
     pub fn write(&self, writes: &[Write]) -> Result<u64> {
         let writes = writes.iter().map(TryInto::try_into).collect::<Result<Vec<_>>>()?;
-        Ok(self.device.write(&writes)?.0)
+        let (WriteId(saved), _) = self.device.apply(writes)?;
+        Ok(saved)
+    }
+
+    /// Puts a row in a table. Returns it, with the defaults of the columns that were left out.
+    pub fn insert_row(&self, table: &str, columns: &[NamedValue]) -> Result<Rows> {
+        let insert = driftwood::Operation::Insert(table.into(), values::columns(columns)?);
+        Ok(Rows::new(&self.columns(table), self.device.apply([insert])?.1))
     }
 
     /// The first writes after the number `after` that are not safe, one row for each operation. Its columns are
@@ -173,6 +182,7 @@ impl Device {
             refused,
             expired,
             blind,
+            overruled,
             ..
         } = self.device.status()?;
         Ok(Status {
@@ -186,6 +196,7 @@ impl Device {
             refused,
             expired,
             blind,
+            overruled,
         })
     }
 

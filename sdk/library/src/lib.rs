@@ -21,7 +21,7 @@ pub use listener::{Change, Listener, PickledChange};
 pub use options::Options;
 pub use pickle::PickledRows;
 pub use sync::{SyncReport, SyncWatch};
-pub use values::{Operation, Rows, Value, Write};
+pub use values::{NamedValue, Operation, Rows, Value, Write};
 
 /// It serves this library alone, and not the game.
 #[global_allocator]

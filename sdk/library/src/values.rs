@@ -1,6 +1,9 @@
 //! Values, rows and writes, as they cross to another language.
 
-use driftwood::{Date, Key, Row, TallyOp, Timestamp, Undelivered, WriteId, flow::ParseValueError};
+use std::collections::BTreeSet;
+
+use driftwood::flow::ParseValueError;
+use driftwood::{Columns, Date, Key, Row, TallyOp, Timestamp, Undelivered, WriteId};
 
 use crate::error::{DriftwoodError, Result};
 
@@ -38,7 +41,7 @@ pub struct Rows {
     pub values: Vec<Vec<Value>>,
 }
 
-/// One write to one key of a counter, set, flag, maximum or minimum.
+/// One write to one row of a table, or to one key of a counter, set, flag, maximum or minimum.
 #[derive(uniffi::Record)]
 pub struct Write {
     /// What to do.
@@ -50,6 +53,18 @@ pub struct Write {
     /// What to add or offer.
     #[uniffi(default = 1)]
     pub number: i64,
+    /// What to put in a row.
+    #[uniffi(default = [])]
+    pub columns: Vec<NamedValue>,
+}
+
+/// What to put in one column of a row.
+#[derive(uniffi::Record)]
+pub struct NamedValue {
+    /// The column's name.
+    pub name: String,
+    /// Its new value.
+    pub value: Value,
 }
 
 /// What a write does.
@@ -64,6 +79,12 @@ pub enum Operation {
     Remove,
     /// Offers the number to a maximum or a minimum.
     Offer,
+    /// Puts a row with the columns in a table, in place of any with its key. The write's own key is empty.
+    InsertRow,
+    /// Changes the columns of the row with the key, which this device must hold.
+    UpdateRow,
+    /// Removes the row with the key, if this device holds it.
+    DeleteRow,
 }
 
 impl Rows {
@@ -73,23 +94,29 @@ impl Rows {
     }
 
     /// A key that is shorter than the longest is filled up with nulls. The row of `doubt` has no
-    /// operation, since the device may no longer have that write.
+    /// operation, since the device may no longer have that write. What is written to a column of
+    /// a table follows the keys, under `new_` and the column's name.
     pub(crate) fn of_undelivered(writes: &[Undelivered], doubt: Option<WriteId>) -> Self {
         let key_len = writes.iter().map(|write| write.key.len()).max().unwrap_or(0);
         let columns = ["write", "reason", "operation", "variable", "number"].map(String::from);
         let columns = columns.into_iter().chain((1..=key_len).map(|place| format!("key{place}")));
-        let row = |Undelivered { write, reason, tally, key, op }: &Undelivered| {
+        let names = BTreeSet::from_iter(writes.iter().flat_map(|it| &it.columns).map(|it| &it.0));
+        let columns = columns.chain(names.iter().map(|name| format!("new_{name}")));
+        let row = |it: &Undelivered| {
+            let Undelivered { write, reason, tally, key, op, operation, columns } = it;
             let mut row = vec![Value::Integer(write.0.cast_signed())];
-            row.extend([reason.name(), op.name(), tally].map(|text| Value::Text(text.into())));
+            row.extend([reason.name(), operation, tally].map(|text| Value::Text(text.into())));
             row.push(op.number().map_or(Value::Null, Value::Integer));
             row.extend((0..key_len).map(|place| key.get(place).map_or(Value::Null, Value::from)));
+            let written = |name| columns.iter().find(|it| it.0 == name).map(|it| (&it.1).into());
+            row.extend(names.iter().map(|name| written(name.as_str()).unwrap_or(Value::Null)));
             row
         };
         let mut values = Vec::from_iter(writes.iter().map(row));
         if let Some(WriteId(write)) = doubt {
             let mut row = vec![Value::Integer(write.cast_signed())];
             row.extend(["in_doubt", "", ""].map(|text| Value::Text(text.into())));
-            row.extend((0..=key_len).map(|_| Value::Null));
+            row.extend((0..=key_len + names.len()).map(|_| Value::Null));
             values.insert(writes.partition_point(|it| it.write.0 < write), row);
         }
         Self { columns: columns.collect(), values }
@@ -104,17 +131,25 @@ pub(crate) fn key(values: &[Value]) -> Result<Key> {
     failure.map_or(Ok(key), Err)
 }
 
-impl<'a> TryFrom<&'a Write> for driftwood::Write<'a> {
+pub(crate) fn columns(columns: &[NamedValue]) -> Result<Columns> {
+    columns.iter().map(|it| Ok((it.name.clone(), (&it.value).try_into()?))).collect()
+}
+
+impl TryFrom<&Write> for driftwood::Operation {
     type Error = DriftwoodError;
 
-    fn try_from(write: &'a Write) -> Result<Self> {
+    fn try_from(write: &Write) -> Result<Self> {
+        let (name, key) = (write.variable.clone(), key(&write.key)?);
         let operation = match write.operation {
+            Operation::InsertRow => return Ok(Self::Insert(name, columns(&write.columns)?)),
+            Operation::UpdateRow => return Ok(Self::Update(name, key, columns(&write.columns)?)),
+            Operation::DeleteRow => return Ok(Self::Delete(name, key)),
             Operation::Add => TallyOp::Add(write.number),
             Operation::Insert => TallyOp::Insert,
             Operation::Remove => TallyOp::Remove,
             Operation::Offer => TallyOp::Offer(write.number),
         };
-        Ok(Self::new(&write.variable, key(&write.key)?, operation))
+        Ok(Self::Tally(name, key, operation))
     }
 }
 

@@ -6,15 +6,15 @@ from types import SimpleNamespace
 
 from . import driftwood_sdk as native
 from .events import Change, Stream, Sync
-from .values import from_pickled, from_rows, from_value, to_key, to_value
+from .values import Columns, from_pickled, from_rows, from_value, to_columns, to_key, to_value
 
 
 class Write:
     """One of several writes for `Device.write`. A key is one value, or a tuple of them."""
 
-    def __init__(self, operation, variable, key, number=1):
+    def __init__(self, operation, variable, key, number=1, columns: "Columns | None" = None):
         self._native = native.Write(
-            operation=operation, variable=variable, key=to_key(key), number=number
+            operation=operation, variable=variable, key=to_key(key), number=number, columns=to_columns(columns or {})
         )
 
     @classmethod
@@ -32,6 +32,18 @@ class Write:
     @classmethod
     def offer(cls, variable, key, number):
         return cls(native.Operation.OFFER, variable, key, number)
+
+    @classmethod
+    def insert_row(cls, table: str, columns: Columns) -> "Write":
+        return cls(native.Operation.INSERT_ROW, table, (), columns=columns)
+
+    @classmethod
+    def update_row(cls, table: str, key: object, columns: Columns) -> "Write":
+        return cls(native.Operation.UPDATE_ROW, table, key, columns=columns)
+
+    @classmethod
+    def delete_row(cls, table: str, key: object) -> "Write":
+        return cls(native.Operation.DELETE_ROW, table, key)
 
 
 class Device:
@@ -97,6 +109,18 @@ class Device:
     def offer(self, variable, key, number):
         """Offers a number to a maximum or a minimum."""
         return self.write(Write.offer(variable, key, number))
+
+    def insert_row(self, table: str, columns: Columns) -> tuple:
+        """Puts a row in a table. Returns it, with the defaults of the columns that were left out."""
+        return from_rows(self._native.insert_row(table, to_columns(columns)))[0]
+
+    def update_row(self, table: str, key: object, columns: Columns) -> int:
+        """Changes some columns of a row that this device holds."""
+        return self.write(Write.update_row(table, key, columns))
+
+    def delete_row(self, table: str, key: object) -> int:
+        """Removes a row, if this device holds it."""
+        return self.write(Write.delete_row(table, key))
 
     def undelivered(self, after: int = 0) -> list[tuple]:
         """The first writes after the number `after` that are not safe, as named tuples."""

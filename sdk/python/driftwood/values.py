@@ -2,13 +2,16 @@
 
 import pickle
 from collections import namedtuple
+from collections.abc import Mapping
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 from functools import lru_cache
 from itertools import repeat
 from uuid import UUID
 
-from .driftwood_sdk import PickledRows, Value
+from .driftwood_sdk import NamedValue, PickledRows, Value
+
+Columns = Mapping[str, object]
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
@@ -44,6 +47,10 @@ _FROM_NATIVE = {
 def to_key(key):
     """One value, or a tuple of them."""
     return [to_value(part) for part in (key if isinstance(key, tuple) else (key,))]
+
+
+def to_columns(columns: Columns) -> list[NamedValue]:
+    return [NamedValue(name=name, value=to_value(value)) for name, value in columns.items()]
 
 
 def to_value(value):

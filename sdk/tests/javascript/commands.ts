@@ -166,6 +166,14 @@ export class Commands {
     const unreached = { signal: AbortSignal.timeout(50) };
     expect(await device.waitFor("SELECT score FROM best WHERE score >= $1", [43], unreached), []);
     await device.unsubscribe("tags");
+    const { author, note } = await device.insertRow("notes", { id: 1, note: "leak" });
+    await device.write([
+      { operation: "insertRow", variable: "notes", columns: { id: 2 } },
+      { operation: "offer", variable: "best", key: [1], number: 41 },
+    ]);
+    await device.updateRow("notes", [1], { note: null, stars: 5 });
+    await device.deleteRow("notes", [2]);
+    expect([note, await device.rows("notes")], ["leak", [{ id: 1n, author, note: null, stars: 5n }]]);
   }
 
   #open() {

@@ -104,6 +104,11 @@ static class Player
         device.Subscribe("best");
         Require(42L.Equals(device.WaitFor(TimeSpan.FromMinutes(1), "SELECT score FROM best WHERE score >= $1", 42).Single()[0]));
         device.Unsubscribe("tags");
+        Require(device.InsertRow("notes", ("id", 1), ("note", "leak")).Get<string>("note") == "leak");
+        device.Write(Write.InsertRow("notes", ("id", 2)), Write.Offer("best", 1, 41));
+        device.UpdateRow("notes", 1, ("note", null), ("stars", 5));
+        device.DeleteRow("notes", 2);
+        Require(device.Rows("notes").Single().Get<long>("stars") == 5);
     }
 
     static string Show(SyncReport report) => report.Safe && report.Current ? "done" : "unfinished";

@@ -83,6 +83,11 @@ private class Player(val options: Options, val scope: CoroutineScope) {
         device.subscribe("best")
         check(device.waitFor("SELECT score FROM best WHERE score >= $1", 42).single()[0] == 42L)
         device.unsubscribe("tags")
+        check(device.insertRow("notes", mapOf("id" to 1, "note" to "leak")).string("note") == "leak")
+        device.write(listOf(Write.insertRow("notes", mapOf("id" to 2)), Write.offer("best", 1, 41)))
+        device.updateRow("notes", 1, mapOf("note" to null, "stars" to 5))
+        device.deleteRow("notes", 2)
+        check(device.rows("notes").single().long("stars") == 5L)
     }
 }
 

@@ -127,6 +127,22 @@ static void print_undelivered(void) {
   driftwood_rows_free(&rows);
 }
 
+static void write_rows(void) {
+  DriftwoodColumn first[] = {{"id", *INTEGER(1)}, {"stars", *INTEGER(1)}}, second[] = {{"id", *INTEGER(2)}};
+  DriftwoodColumn changes[] = {{"note", {.type = DRIFTWOOD_TYPE_NULL}}, {"stars", *INTEGER(5)}};
+  DriftwoodRowWrite writes[] = {
+      {{DRIFTWOOD_OPERATION_INSERT_ROW, "notes", NULL, 0, 0}, second, 1},
+      {{DRIFTWOOD_OPERATION_UPDATE_ROW, "notes", INTEGER(1), 1, 0}, changes, 2},
+      {{DRIFTWOOD_OPERATION_OFFER, "best", INTEGER(1), 1, 41}, NULL, 0},
+  };
+  DriftwoodRows row;
+  OK(driftwood_insert_row(device, "notes", first, 2, &row));
+  assert(row.count == 1 && row.width == 4 && row.values[1].type == DRIFTWOOD_TYPE_TEXT);
+  driftwood_rows_free(&row);
+  OK(driftwood_write_rows(device, writes, 3, NULL));
+  OK(driftwood_write(device, &(DriftwoodWrite){DRIFTWOOD_OPERATION_DELETE_ROW, "notes", INTEGER(2), 1, 0}, 1, NULL));
+}
+
 static void use_every_kind(void) {
   DriftwoodValue value, tag[] = {
       {.type = DRIFTWOOD_TYPE_BOOL, .integer = 1},
@@ -168,6 +184,7 @@ static void use_every_kind(void) {
   assert(rows.count == 1 && rows.values[0].integer == 42);
   driftwood_rows_free(&rows);
   OK(driftwood_unsubscribe(device, "tags"));
+  write_rows();
   assert(driftwood_subscribe(NULL, "tags") == DRIFTWOOD_RESULT_INVALID);
   assert(driftwood_subscribe(device, NULL) == DRIFTWOOD_RESULT_INVALID);
   assert(driftwood_subscribe(device, "\xff") == DRIFTWOOD_RESULT_INVALID);

@@ -109,6 +109,11 @@ class Player:
         assert device.wait_for("SELECT score FROM best WHERE score >= $1", 42, timeout=60) == [(42,)]
         assert device.wait_for("SELECT score FROM best WHERE score >= $1", 43, timeout=0.01) == []
         device.unsubscribe("tags")
+        assert device.insert_row("notes", {"id": 1, "note": "leak"}).note == "leak"
+        device.write(Write.insert_row("notes", {"id": 2}), Write.offer("best", 1, 41))
+        device.update_row("notes", 1, {"note": None, "stars": 5})
+        device.delete_row("notes", 2)
+        assert [(row.id, row.note, row.stars) for row in device.rows("notes")] == [(1, None, 5)]
 
 
 player = Player()

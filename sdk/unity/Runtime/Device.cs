@@ -64,15 +64,20 @@ namespace Driftwood
             ulong saved = 0;
             Call(call =>
             {
-                var native = Array.ConvertAll(writes, write => new Native.Write
+                var native = Array.ConvertAll(writes, write => new RowWrite
                 {
-                    Operation = write.Operation,
-                    Variable = call.Pin(write.Variable),
-                    Key = call.PinValues(write.Key),
-                    KeyLength = (IntPtr)write.Key.Length,
-                    Number = write.Number,
+                    Write = new Native.Write
+                    {
+                        Operation = write.Operation,
+                        Variable = call.Pin(write.Variable),
+                        Key = call.PinValues(write.Key),
+                        KeyLength = (IntPtr)write.Key.Length,
+                        Number = write.Number,
+                    },
+                    Columns = call.PinColumns(write.Columns),
+                    ColumnCount = (IntPtr)write.Columns.Length,
                 });
-                return driftwood_write(device, call.Pin(native), (IntPtr)native.Length, out saved);
+                return driftwood_write_rows(device, call.Pin(native), (IntPtr)native.Length, out saved);
             });
             return saved;
         }
@@ -88,6 +93,20 @@ namespace Driftwood
 
         /// <summary>Offers a number to a maximum or a minimum.</summary>
         public ulong Offer(string variable, object key, long number) => Write(Driftwood.Write.Offer(variable, key, number));
+
+        /// <summary>Puts a row in a table. Returns it, with the defaults of the columns that were left out.</summary>
+        public Row InsertRow(string table, params (string, object)[] columns)
+        {
+            var row = new Native.Rows();
+            Call(call => driftwood_insert_row(device, call.Pin(table), call.PinColumns(columns), (IntPtr)columns.Length, out row));
+            return Marshalling.Take(ref row)[0];
+        }
+
+        /// <summary>Changes some columns of a row that this device holds.</summary>
+        public ulong UpdateRow(string table, object key, params (string, object)[] columns) => Write(Driftwood.Write.UpdateRow(table, key, columns));
+
+        /// <summary>Removes a row, if this device holds it.</summary>
+        public ulong DeleteRow(string table, object key) => Write(Driftwood.Write.DeleteRow(table, key));
 
         /// <summary>The first writes after this number that are not safe, one row for each operation.</summary>
         public Row[] Undelivered(long after = 0)

@@ -26,6 +26,9 @@ namespace Driftwood
 
         internal IntPtr PinValues(object[] values) => Pin(Array.ConvertAll(values, ToNative));
 
+        internal IntPtr PinColumns((string, object)[] columns) =>
+            Pin(Array.ConvertAll(columns, column => new Native.Column { Name = Pin(column.Item1), Value = ToNative(column.Item2) }));
+
         public void Dispose() => pins.ForEach(pin => pin.Free());
 
         /// <summary>A key is one value, or an array of them.</summary>
@@ -88,7 +91,7 @@ namespace Driftwood
             if (value is decimal || value is LongNumeric)
                 return PinBytes(Native.Type.Numeric, Encoding.UTF8.GetBytes(Convert.ToString(value, CultureInfo.InvariantCulture)));
             if (value is Guid) return PinBytes(Native.Type.Uuid, SwapGuidOrder(((Guid)value).ToByteArray()));
-            throw new ArgumentException($"A {value.GetType()} cannot be part of a key.");
+            throw new ArgumentException($"A {value.GetType()} cannot be the value of a column.");
         }
 
         Native.Value PinBytes(Native.Type type, byte[] bytes) => new Native.Value { Type = type, Bytes = Pin(bytes), Length = (IntPtr)bytes.Length };

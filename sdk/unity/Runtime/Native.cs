@@ -23,7 +23,7 @@ namespace Driftwood
             throw new DriftwoodException((ErrorKind)result, Marshalling.Text(driftwood_error_message()));
         }
 
-        internal enum Operation { Add, Insert, Remove, Offer }
+        internal enum Operation { Add, Insert, Remove, Offer, InsertRow, UpdateRow, DeleteRow }
 
         internal enum Type { Null, Bool, Integer, Real, Text, Bytes, Date, Timestamp, Numeric, Uuid }
 
@@ -39,6 +39,10 @@ namespace Driftwood
         internal struct Value { public Type Type; public long Integer; public double Real; public IntPtr Bytes, Length; }
 
         internal struct Write { public Operation Operation; public IntPtr Variable, Key, KeyLength; public long Number; }
+
+        internal struct Column { public IntPtr Name; public Value Value; }
+
+        internal struct RowWrite { public Write Write; public IntPtr Columns, ColumnCount; }
 
         internal struct Query { public IntPtr Key, KeyLength, After, AfterLength; public uint Limit; }
 
@@ -74,7 +78,8 @@ namespace Driftwood
         [DllImport(Library, CallingConvention = C)] internal static extern void driftwood_close(IntPtr device);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_subscribe(Handle device, IntPtr name);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_unsubscribe(Handle device, IntPtr name);
-        [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_write(Handle device, IntPtr writes, IntPtr count, out ulong saved);
+        [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_write_rows(Handle device, IntPtr writes, IntPtr count, out ulong saved);
+        [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_insert_row(Handle device, IntPtr table, IntPtr columns, IntPtr count, out Rows row);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_undelivered(Handle device, ulong after, out Rows rows);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_discard(Handle device, ulong write);
         [DllImport(Library, CallingConvention = C)] internal static extern int driftwood_rows(Handle device, IntPtr name, ref Query query, out Rows rows);

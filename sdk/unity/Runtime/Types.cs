@@ -86,13 +86,15 @@ namespace Driftwood
         internal readonly string Variable;
         internal readonly object[] Key;
         internal readonly long Number;
+        internal readonly (string, object)[] Columns;
 
-        Write(Native.Operation operation, string variable, object key, long number = 1)
+        Write(Native.Operation operation, string variable, object key, long number = 1, params (string, object)[] columns)
         {
             Operation = operation;
             Variable = variable;
             Key = Marshalling.Parts(key);
             Number = number;
+            Columns = columns;
         }
 
         public static Write Add(string variable, object key, long amount = 1) => new Write(Native.Operation.Add, variable, key, amount);
@@ -102,6 +104,12 @@ namespace Driftwood
         public static Write Remove(string variable, object key) => new Write(Native.Operation.Remove, variable, key);
 
         public static Write Offer(string variable, object key, long number) => new Write(Native.Operation.Offer, variable, key, number);
+
+        public static Write InsertRow(string table, params (string, object)[] columns) => new Write(Native.Operation.InsertRow, table, new object[0], 0, columns);
+
+        public static Write UpdateRow(string table, object key, params (string, object)[] columns) => new Write(Native.Operation.UpdateRow, table, key, 0, columns);
+
+        public static Write DeleteRow(string table, object key) => new Write(Native.Operation.DeleteRow, table, key);
     }
 
     /// <summary>How a sync ended, if any edge served it.</summary>
@@ -128,7 +136,7 @@ namespace Driftwood
     /// <summary>How far a device's writes have come. driftwood.h explains each field.</summary>
     public struct Status
     {
-        public ulong Saved, Safe, LastSyncMs, Writers, Forks, InDoubt, Waiting, Refused, Expired, Blind;
+        public ulong Saved, Safe, LastSyncMs, Writers, Forks, InDoubt, Waiting, Refused, Expired, Blind, Overruled;
     }
 
     /// <summary>What to do about a failure. docs/building/sdk.md explains each.</summary>

@@ -10,7 +10,7 @@ use driftwood_edge::api::{key_from_json, row_to_json, value_to_json};
 use indicatif::HumanDuration;
 use serde_json::json;
 
-use super::{Folder, sync, undelivered};
+use super::{Folder, rows, sync, undelivered};
 use crate::answer::Answer;
 use crate::table::{rows_table, table, value_cell};
 use crate::text::counted;
@@ -25,8 +25,21 @@ pub enum Action {
         #[arg(long, default_value_t = 1, allow_negative_numbers = true)]
         amount: i64,
     },
-    /// Put keys in a set, or raise their flags.
+    /// Put a row in a table, given as COLUMN=VALUE …; or put keys in a set, or raise their flags.
     Insert(Target),
+    /// Change some columns of a table's row.
+    Update {
+        /// The table.
+        table: String,
+        /// The row's key, with commas between its columns.
+        #[arg(allow_negative_numbers = true)]
+        key: String,
+        /// The new values. A column that may be null takes NULL.
+        #[arg(value_name = "COLUMN=VALUE", required = true)]
+        columns: Vec<String>,
+    },
+    /// Take rows out of a table.
+    Delete(Target),
     /// Take keys out of a set.
     Remove(Target),
     /// Offer a value to a maximum or a minimum.
@@ -76,11 +89,11 @@ pub enum Action {
     },
     /// Show what is saved, safe and folded, and what the device holds.
     Status,
-    /// Print the writes that are not safe, and why: pending, waiting or refused.
+    /// Print the writes that are not safe, and why: pending, waiting or refused. Also inserts that are overruled.
     Undelivered,
-    /// Let go of writes that are refused, waiting or in doubt, so that syncs can be safe again.
+    /// Let go of writes that are refused, waiting, overruled or in doubt, so that syncs can be safe again.
     Discard {
-        /// Their numbers, as `undelivered` prints them [default: all that are refused or in doubt].
+        /// Their numbers, as `undelivered` prints them [default: all that are refused, overruled or in doubt].
         #[arg(value_name = "WRITE")]
         writes: Vec<u64>,
     },
@@ -105,6 +118,13 @@ impl Action {
         let device = &folder.device;
         match self {
             Self::Add { target, amount } => target.write(device, TallyOp::Add(amount)),
+            Self::Insert(Target { tally, keys })
+                if relation(device, &tally)?.tally_kind().is_none() =>
+            {
+                rows::insert(device, tally, &keys)
+            }
+            Self::Update { table, key, columns } => rows::update(device, table, &key, &columns),
+            Self::Delete(Target { tally, keys }) => rows::delete(device, &tally, &keys),
             Self::Insert(target) => target.write(device, TallyOp::Insert),
             Self::Remove(target) => target.write(device, TallyOp::Remove),
             Self::Offer { target, value } => target.write(device, TallyOp::Offer(value)),
@@ -223,6 +243,12 @@ fn status(device: &Device) -> Result<Answer> {
             status.waiting, status.refused
         );
     }
+    if status.overruled > 0 {
+        text += &format!(
+            "\nOverruled: {}. These inserts lost to another write of their keys. `undelivered` lists them.",
+            status.overruled
+        );
+    }
     if status.expired > 0 {
         text +=
             &format!("\nExpired: {}. Their day had closed before they were safe.", status.expired);
@@ -248,7 +274,7 @@ pub fn json_rows(relation: &Relation, rows: &[Row]) -> serde_json::Value {
     rows.iter().map(|row| row_to_json(relation, row)).collect()
 }
 
-fn parse_key(relation: &Relation, text: Option<&str>) -> Result<Key> {
+pub fn parse_key(relation: &Relation, text: Option<&str>) -> Result<Key> {
     let columns = relation.columns.iter().take(relation.key_len.max(1));
     let values = crate::key::parse(&Vec::from_iter(columns.map(|it| it.ty)), text)?;
     key_from_json(relation, &values).map_err(|why| anyhow!(why))

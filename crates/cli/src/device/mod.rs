@@ -2,6 +2,7 @@
 
 mod action;
 mod folder;
+mod rows;
 mod shell;
 mod sync;
 mod undelivered;

@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Result, ensure};
 use driftwood_client::api::value_to_json;
 use driftwood_edge::signals;
-use driftwood_flow::{Key, Relation, Type, Value};
+use driftwood_flow::{Column, Key, Relation, RelationId, Type, Value};
 use driftwood_protocol::export::WriterKey;
 use driftwood_store::InPlace;
 use rusqlite::{
@@ -26,6 +26,7 @@ use rusqlite::{
 
 use super::{
     history,
+    rows::{self, Outcome, Stored},
     sink::{Database, Transaction},
     sql,
 };
@@ -152,12 +153,6 @@ impl Transaction for rusqlite::Transaction<'_> {
     }
 
     fn prepare_table(&mut self, tally: &Relation) -> Result<bool> {
-        let type_name = |ty| match ty {
-            Type::Bool | Type::Int | Type::Real => ty.to_string(),
-            Type::Bytes => "BLOB".into(),
-            // Under the name NUMERIC, SQLite would round an exact number.
-            _ => "TEXT".into(),
-        };
         self.execute_batch(&format!("{} WITHOUT ROWID", sql::create_table(tally, type_name)))?;
         Ok(self.query_row(&sql::is_empty(tally), [], |row| row.get(0))?)
     }
@@ -196,6 +191,64 @@ impl Transaction for rusqlite::Transaction<'_> {
 
     fn count_refused(&mut self) -> Result<u64> {
         Ok(0)
+    }
+
+    fn prepare_rows(&mut self, table: &Relation, columns: &[&Column]) -> Result<()> {
+        self.execute_batch(rows::CREATE_TABLE)?;
+        for Column { name, ty, .. } in columns {
+            if !self.column_exists(None, table.name.as_str(), name.as_str())? {
+                let (table, ty) = (&table.name, type_name(*ty));
+                self.execute_batch(&format!("ALTER TABLE \"{table}\" ADD \"{name}\" {ty}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn row_keys(&mut self, table: RelationId, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>> {
+        let mut select = self.prepare(
+            "SELECT key FROM driftwood_export_rows WHERE tally = ? AND key > ? ORDER BY key LIMIT ?",
+        )?;
+        select.query_and_then((table.0, after, limit as i64), |row| Ok(row.get(0)?))?.collect()
+    }
+
+    fn row_states(&mut self, table: RelationId, keys: &[Vec<u8>]) -> Result<Vec<Stored>> {
+        let mut select = self
+            .prepare("SELECT key, state FROM driftwood_export_rows WHERE tally = ? AND key = ?")?;
+        let find =
+            |key| select.query_row((table.0, key), |it| it.try_into()).optional().transpose();
+        Ok(keys.iter().filter_map(find).collect::<Result<_, _>>()?)
+    }
+
+    fn set_row_states(&mut self, table: RelationId, states: &[Stored]) -> Result<()> {
+        let mut replace = self.prepare("REPLACE INTO driftwood_export_rows VALUES (?, ?, ?)")?;
+        Ok(states.iter().try_for_each(|it| replace.execute((table.0, &it.0, &it.1)).map(drop))?)
+    }
+
+    fn put_rows(&mut self, table: &Relation, outcomes: &[Outcome]) -> Result<()> {
+        let values = |count| format!("VALUES ({})", vec!["?"; count].join(", "));
+        let (name, key, columns) = (&table.name, sql::key(table), &table.columns);
+        let mut put = self.prepare(&sql::replace_row(table, columns, &values(columns.len())))?;
+        let delete = format!("DELETE FROM \"{name}\" WHERE ({key}) = ({})", values(table.key_len));
+        let mut delete = self.prepare(&delete)?;
+        for Outcome { key, row, .. } in outcomes {
+            let statement = if row.is_some() { &mut put } else { &mut delete };
+            statement
+                .execute(params_from_iter(row.as_deref().unwrap_or(key).iter().map(to_sqlite)))?;
+        }
+        Ok(())
+    }
+
+    fn take_refused_keys(&mut self, _: &Relation) -> Result<Vec<Vec<u8>>> {
+        Ok(Vec::new())
+    }
+}
+
+fn type_name(ty: Type) -> String {
+    match ty {
+        Type::Bool | Type::Int | Type::Real => ty.to_string(),
+        Type::Bytes => "BLOB".into(),
+        // Under the name NUMERIC, SQLite would round an exact number.
+        _ => "TEXT".into(),
     }
 }
 

@@ -10,6 +10,7 @@ mod history;
 mod once;
 mod postgresql;
 mod refused;
+mod rows;
 mod sink;
 mod sql;
 

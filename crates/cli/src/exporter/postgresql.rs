@@ -2,15 +2,16 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use driftwood_client::api::value_to_json;
-use driftwood_flow::{Key, Relation, Value};
+use driftwood_flow::{Column, Key, Relation, RelationId, Value};
 use driftwood_postgres::Connection;
 use driftwood_protocol::export::WriterKey;
 use serde_json::Value as Json;
 
 use super::{
     history, refused,
+    rows::{self, Outcome, Stored},
     sink::{Database, Transaction},
     sql,
 };
@@ -166,7 +167,7 @@ impl Transaction for Connection {
 
     fn merge(&mut self, tally: &Relation, rows: &[(Key, Value)]) -> Result<()> {
         let cells = |(key, value): &(Key, Value)| {
-            Vec::from_iter(key.iter().chain([value]).take(tally.columns.len()).map(text))
+            Vec::from_iter(key.iter().chain([value]).take(tally.columns.len()).map(text).map(Some))
         };
         rows.chunks(ROWS_MAX).try_for_each(|rows| {
             refused::merge_or_keep(self, tally, &Vec::from_iter(rows.iter().map(cells)))
@@ -179,6 +180,58 @@ impl Transaction for Connection {
 
     fn count_refused(&mut self) -> Result<u64> {
         refused::count(self)
+    }
+
+    fn prepare_rows(&mut self, table: &Relation, columns: &[&Column]) -> Result<()> {
+        self.batch_execute(&add_table(rows::TABLE, rows::CREATE_TABLE))?;
+        let add = |it: &&Column| {
+            format!("ALTER TABLE \"{}\" ADD IF NOT EXISTS \"{}\" {};", table.name, it.name, it.ty)
+        };
+        self.batch_execute(&String::from_iter(columns.iter().map(add)))
+    }
+
+    fn row_keys(&mut self, table: RelationId, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>> {
+        let select = "SELECT key FROM driftwood_export_rows WHERE tally = $1 AND key > $2 ORDER BY key LIMIT $3";
+        let rows = self.query(select, &[&i64::from(table.0), &after, &(limit as i64)])?;
+        rows.into_iter().map(|row| Ok(row.try_get(0)?)).collect()
+    }
+
+    fn row_states(&mut self, table: RelationId, keys: &[Vec<u8>]) -> Result<Vec<Stored>> {
+        let select =
+            "SELECT key, state FROM driftwood_export_rows WHERE tally = $1 AND key = ANY($2)";
+        let rows = self.query(select, &[&i64::from(table.0), &keys])?;
+        rows.into_iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect()
+    }
+
+    fn set_row_states(&mut self, table: RelationId, states: &[Stored]) -> Result<()> {
+        let (keys, states): (Vec<_>, Vec<_>) = states.iter().map(|it| (&it.0, &it.1)).unzip();
+        let upsert =
+            "INSERT INTO driftwood_export_rows SELECT $1, * FROM unnest($2::bytea[], $3::bytea[])
+            ON CONFLICT (tally, key) DO UPDATE SET state = excluded.state";
+        self.execute(upsert, &[&i64::from(table.0), &keys, &states]).map(drop)
+    }
+
+    fn put_rows(&mut self, table: &Relation, outcomes: &[Outcome]) -> Result<()> {
+        let cells = |outcome: &Outcome| {
+            let values = outcome.row.as_deref().unwrap_or(&outcome.key).iter();
+            let mut cells = Vec::from_iter(values.map(|it| (*it != Value::Null).then(|| text(it))));
+            cells.resize(table.columns.len(), None);
+            cells.push(Some(text(&outcome.note())));
+            cells
+        };
+        let rows = Vec::from_iter(outcomes.iter().map(cells));
+        refused::merge_or_keep(self, &rows::with_note(table), &rows)
+    }
+
+    fn take_refused_keys(&mut self, table: &Relation) -> Result<Vec<Vec<u8>>> {
+        let key = |mut cells: refused::Cells| {
+            // After `\x` and the note's first byte.
+            let digits = cells.pop()??.get(4..)?.to_owned();
+            let bytes = (0..digits.len()).step_by(2).map(|at| digits.get(at..at + 2));
+            bytes.map(|it| u8::from_str_radix(it?, 16).ok()).collect()
+        };
+        let keys: Option<_> = refused::take(self, table)?.into_iter().map(key).collect();
+        keys.context("its table `driftwood_export_refused` is damaged")
     }
 }
 

@@ -22,7 +22,7 @@ pub const RETRIED_AT_ONCE: u64 = 200;
 const SIFTED_AT_ONCE: usize = 1000;
 
 /// A row's values, as PostgreSQL reads them.
-pub type Cells = Vec<String>;
+pub type Cells = Vec<Option<String>>;
 
 /// Merges `rows` into the tally's table, but for those that it refuses.
 pub fn merge_or_keep(database: &mut Connection, tally: &Relation, rows: &[Cells]) -> Result<()> {
@@ -30,7 +30,7 @@ pub fn merge_or_keep(database: &mut Connection, tally: &Relation, rows: &[Cells]
     let source = format!("SELECT * FROM unnest({})", sql::list(arrays));
     let upsert = database.prepare(&sql::upsert(tally, &source))?;
     let merge = |database: &mut Connection, rows: &[Cells]| {
-        let column = |at: usize| Vec::from_iter(rows.iter().map(|row| row.get(at)));
+        let column = |at: usize| Vec::from_iter(rows.iter().map(|row| row.get(at)?.as_ref()));
         let columns = Vec::from_iter((0..tally.columns.len()).map(column));
         let columns = Vec::from_iter(columns.iter().map(|it| it as &(dyn ToSql + Sync)));
         database.execute(&upsert, &columns)
@@ -52,6 +52,12 @@ pub fn merge_or_keep(database: &mut Connection, tally: &Relation, rows: &[Cells]
 
 /// Tries the rows that have waited longest since their last try.
 pub fn retry(database: &mut Connection, tally: &Relation) -> Result<()> {
+    let rows = take(database, tally)?;
+    if rows.is_empty() { Ok(()) } else { merge_or_keep(database, tally, &rows) }
+}
+
+/// Takes those rows out.
+pub fn take(database: &mut Connection, tally: &Relation) -> Result<Vec<Cells>> {
     let take = format!(
         "DELETE FROM {TABLE} WHERE tally = $1 AND number IN (
             SELECT number FROM {TABLE} WHERE tally = $1 ORDER BY number LIMIT {RETRIED_AT_ONCE})
@@ -59,8 +65,7 @@ pub fn retry(database: &mut Connection, tally: &Relation) -> Result<()> {
     );
     let taken = database.query(&take, &[&tally.name])?;
     let rows = taken.iter().map(|row| serde_json::from_str(row.get(0)));
-    let rows = rows.collect::<Result<Vec<Cells>, _>>()?;
-    if rows.is_empty() { Ok(()) } else { merge_or_keep(database, tally, &rows) }
+    Ok(rows.collect::<Result<_, _>>()?)
 }
 
 pub fn count(database: &mut Connection) -> Result<u64> {
@@ -81,7 +86,8 @@ pub fn may_be_refusal(error: &anyhow::Error) -> bool {
 fn sift(tally: &Relation, rows: &[Cells]) -> Result<String> {
     let width = tally.columns.len();
     let line = |row: &Cells| {
-        let cells = (0..width).map(|at| row.get(at).map_or("NULL".into(), |it| quoted_hex(it)));
+        let cells = (0..width)
+            .map(|at| row.get(at).and_then(Option::as_deref).map_or("NULL".into(), quoted_hex));
         Ok(format!("{{{}}}", sql::list(cells.chain([quoted_hex(&ascii_json(row)?)]))))
     };
     let lines = rows.iter().map(line).collect::<Result<Vec<_>>>()?.join(",");

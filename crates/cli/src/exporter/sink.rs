@@ -1,17 +1,22 @@
 //! The destination's side of a round, whichever database it is.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt, thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
-use driftwood_flow::{App, Key, Relation, RelationId, Value};
+use driftwood_flow::{App, Column, Key, Relation, RelationId, Value};
 use driftwood_protocol::export::{Destination, Page, Round, Series, WriterKey};
 use serde::{Deserialize, Serialize};
 
-use super::{folder::Folder, history, postgresql::Postgresql};
+use super::{
+    folder::Folder,
+    history,
+    postgresql::Postgresql,
+    rows::{self, Outcome, Stored},
+};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -42,6 +47,16 @@ pub trait Transaction {
     /// Merges some of those again, each in its turn.
     fn retry_refused(&mut self, tally: &Relation) -> Result<()>;
     fn count_refused(&mut self) -> Result<u64>;
+    /// Makes [`rows::TABLE`] unless it exists, and adds to a device table those of `columns` that it lacks.
+    fn prepare_rows(&mut self, table: &Relation, columns: &[&Column]) -> Result<()>;
+    /// The first keys of a device table that follow `after`, in order.
+    fn row_keys(&mut self, table: RelationId, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>>;
+    fn row_states(&mut self, table: RelationId, keys: &[Vec<u8>]) -> Result<Vec<Stored>>;
+    fn set_row_states(&mut self, table: RelationId, states: &[Stored]) -> Result<()>;
+    /// Sets aside those that the table refuses.
+    fn put_rows(&mut self, table: &Relation, outcomes: &[Outcome]) -> Result<()>;
+    /// Takes some of those out again, and returns their stored keys.
+    fn take_refused_keys(&mut self, table: &Relation) -> Result<Vec<Vec<u8>>>;
 }
 
 /// The one row of the table `driftwood_export`.
@@ -51,9 +66,30 @@ struct State {
     destination: Destination,
     /// Each tally's table. One that is dropped is not made again, since it would be short.
     tables: BTreeMap<RelationId, String>,
+    /// The names of the columns that each device table has been given.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    columns: BTreeMap<RelationId, BTreeSet<String>>,
 }
 
 impl State {
+    /// As [`Self::table`], for a device table. It gains the columns that are new.
+    fn table_of_rows(
+        &mut self,
+        app: &App,
+        id: RelationId,
+        transaction: &mut dyn Transaction,
+    ) -> Result<rows::Table> {
+        let table = rows::Table { id, relation: self.table(app, id, transaction)? };
+        let (known, columns) = (self.columns.entry(id).or_default(), &table.relation.columns);
+        let new = Vec::from_iter(columns.iter().filter(|it| known.insert(it.name.clone())));
+        if !new.is_empty() {
+            let added = if new.len() < known.len() { &new[..] } else { &[] };
+            transaction.prepare_rows(&table.relation, added)?;
+            table.show_all(transaction)?;
+        }
+        Ok(table)
+    }
+
     /// The tally under the name of its table, which is made if the tally is new.
     fn table(
         &mut self,
@@ -87,7 +123,8 @@ pub struct Sink {
     pub cluster: u64,
     /// For how long a transaction is tried again. `None` for ever.
     patience: Option<Duration>,
-    tables: BTreeMap<RelationId, String>,
+    /// Those that it has made sure of, each with its number of columns.
+    tables: BTreeSet<(RelationId, usize)>,
     /// The destination after the last round, as edges have been told of it.
     told: Option<Destination>,
     /// The numbers of this exporter's commits.
@@ -113,7 +150,7 @@ impl Sink {
             database,
             cluster,
             patience,
-            tables: BTreeMap::new(),
+            tables: BTreeSet::new(),
             told: None,
             series: None,
             refused: 0,
@@ -134,11 +171,19 @@ impl Sink {
     /// Makes a table for each exported tally that has none.
     pub fn make_tables(&mut self, app: &App) -> Result<()> {
         let exported = app.relations().filter(|(_, it)| it.is_exported()).map(|(id, _)| id);
-        let new = Vec::from_iter(exported.filter(|id| !self.tables.contains_key(id)));
+        let widths = |id: &RelationId| (*id, app[*id].columns.len());
+        let new = Vec::from_iter(exported.filter(|id| !self.tables.contains(&widths(id))));
         if new.is_empty() {
             return Ok(());
         }
-        self.transact(|state, it| new.iter().try_for_each(|&id| state.table(app, id, it).map(drop)))
+        self.transact(|state, it| {
+            new.iter().try_for_each(|&id| match app[id].is_device_table() {
+                true => state.table_of_rows(app, id, it).map(drop),
+                false => state.table(app, id, it).map(drop),
+            })
+        })?;
+        self.tables.extend(new.iter().map(widths));
+        Ok(())
     }
 
     /// Adds what is new in `pages`. If a commit's outcome is unknown, to repeat it adds nothing twice.
@@ -156,7 +201,12 @@ impl Sink {
             for (&tally, rows) in &additions.rows {
                 let table = state.table(app, tally, transaction)?;
                 let failure = || format!("cannot add to its table `{}`", table.name);
-                transaction.merge(&table, rows).with_context(failure)?;
+                match table.is_device_table() {
+                    true => (state.table_of_rows(app, tally, transaction))
+                        .and_then(|table| table.merge(rows, transaction)),
+                    false => transaction.merge(&table, rows),
+                }
+                .with_context(failure)?;
             }
             let marks = additions.marks.iter().map(|(writer, mark)| (&writer[..], &mark[..]));
             transaction.set_marks(&Vec::from_iter(marks))?;
@@ -177,7 +227,13 @@ impl Sink {
             let before = transaction.count_refused()?;
             for (id, _) in app.relations().filter(|(_, it)| before > 0 && it.is_exported()) {
                 let table = state.table(app, id, transaction)?;
-                transaction.retry_refused(&table)?;
+                if table.is_device_table() {
+                    // A later write may have changed the row, so it is worked out again.
+                    let keys = transaction.take_refused_keys(&table)?;
+                    state.table_of_rows(app, id, transaction)?.show_keys(&keys, transaction)?;
+                } else {
+                    transaction.retry_refused(&table)?;
+                }
             }
             Ok((before, transaction.count_refused()?))
         })?;
@@ -218,20 +274,23 @@ impl Sink {
         self.database.transact(&mut |transaction| {
             let stored = transaction.state()?.map(|json| serde_json::from_str(&json)).transpose();
             let destination = Destination { id: rand::random(), generation: 0, commits: 0 };
-            let mut state = (stored.context("its table `driftwood_export` is damaged")?)
-                .unwrap_or(State { cluster, destination, tables: BTreeMap::new() });
+            let mut state =
+                (stored.context("its table `driftwood_export` is damaged")?).unwrap_or(State {
+                    cluster,
+                    destination,
+                    tables: BTreeMap::new(),
+                    columns: BTreeMap::new(),
+                });
             ensure!(
                 state.cluster == cluster,
                 "it has the export of another cluster; give each cluster a destination of its own"
             );
             let outcome = work(&mut state, transaction)?;
             transaction.set_state(&serde_json::to_string(&state)?)?;
-            done = Some((outcome, state.tables));
+            done = Some(outcome);
             Ok(())
         })?;
-        let (outcome, tables) = done.expect("the work was committed");
-        self.tables = tables;
-        Ok(outcome)
+        Ok(done.expect("the work was committed"))
     }
 }
 

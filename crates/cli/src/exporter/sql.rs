@@ -8,7 +8,10 @@ use driftwood_flow::{Column, Relation, TallyKind, Type};
 const NO_KEY: &str = "driftwood_row";
 
 pub fn create_table(tally: &Relation, type_name: impl Fn(Type) -> String) -> String {
-    let column = |it: &Column| format!("\"{}\" {} NOT NULL", it.name, type_name(it.ty));
+    let column = |it: &Column| {
+        let constraint = if it.nullable { "" } else { " NOT NULL" };
+        format!("\"{}\" {}{constraint}", it.name, type_name(it.ty))
+    };
     let constant = (tally.key_len == 0).then(|| format!("{NO_KEY} BOOLEAN DEFAULT TRUE"));
     let columns = list(tally.columns.iter().map(column).chain(constant));
     format!(
@@ -24,6 +27,9 @@ pub fn is_empty(tally: &Relation) -> String {
 
 /// Merges the rows that `source` gives, which have the tally's columns, into its table.
 pub fn upsert(tally: &Relation, source: &str) -> String {
+    if tally.is_device_table() {
+        return upsert_or_delete(tally, source);
+    }
     let action = match tally.columns.get(tally.key_len) {
         Some(Column { name, .. }) if tally.tally_kind() != Some(TallyKind::Flag) => {
             let (old, new) = (format!("t.\"{name}\""), format!("excluded.\"{name}\""));
@@ -38,6 +44,26 @@ pub fn upsert(tally: &Relation, source: &str) -> String {
     };
     let (table, columns, key) = (&tally.name, names(&tally.columns), key(tally));
     format!("INSERT INTO \"{table}\" AS t ({columns}) {source} ON CONFLICT ({key}) DO {action}")
+}
+
+/// For PostgreSQL, and a device table [with its note](super::rows::with_note).
+fn upsert_or_delete(table: &Relation, source: &str) -> String {
+    let (name, key) = (&table.name, key(table));
+    let (all, columns) = (names(&table.columns), &table.columns[..table.columns.len() - 1]);
+    let source = format!("FROM ({source}) AS s ({all}) WHERE get_byte({NO_KEY}, 0) =");
+    let replace = replace_row(table, columns, &format!("SELECT {} {source} 1", names(columns)));
+    format!(
+        "WITH driftwood_gone AS (DELETE FROM \"{name}\" WHERE ({key}) IN (SELECT {key} {source} 0)) {replace}"
+    )
+}
+
+/// Writes these `columns` of the rows that `source` gives. Any other column of the table keeps its value.
+pub fn replace_row(table: &Relation, columns: &[Column], source: &str) -> String {
+    let values = columns[table.key_len..].iter();
+    let values = list(values.map(|it| format!("\"{0}\" = excluded.\"{0}\"", it.name)));
+    let action = if values.is_empty() { "NOTHING".into() } else { format!("UPDATE SET {values}") };
+    let (name, columns, key) = (&table.name, names(columns), key(table));
+    format!("INSERT INTO \"{name}\" ({columns}) {source} ON CONFLICT ({key}) DO {action}")
 }
 
 /// A counter stops at the limit of a `BIGINT`, as at an edge. An overflow would stop the export for good.
@@ -57,7 +83,7 @@ pub fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-fn key(tally: &Relation) -> String {
+pub fn key(tally: &Relation) -> String {
     if tally.key_len == 0 { NO_KEY.into() } else { names(&tally.columns[..tally.key_len]) }
 }
 

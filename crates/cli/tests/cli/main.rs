@@ -25,6 +25,7 @@ mod policies;
 mod proxies;
 mod recovery;
 mod rights;
+mod rows;
 mod serve;
 mod status;
 mod tokens;

@@ -57,7 +57,7 @@ impl Site {
         edge.child.wait().unwrap();
     }
 
-    fn destroy(&mut self, seats: impl IntoIterator<Item = usize>) {
+    pub fn destroy(&mut self, seats: impl IntoIterator<Item = usize>) {
         for seat in seats {
             self.kill(seat);
             fs::remove_dir_all(self.desk.path(&format!("driftwood-cluster/data/{seat}"))).unwrap();

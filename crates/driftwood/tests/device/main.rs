@@ -9,5 +9,6 @@ mod listening;
 mod network;
 mod packs;
 mod proxies;
+mod rows;
 mod slices;
 mod tokens;

@@ -158,7 +158,7 @@ impl Committed<'_> {
         self.open_for(claims, relation)?;
         let is_late = !self.is_current();
         let app = self.edge.replica().app();
-        let feed = if app.is_sliced(relation) {
+        let feed = if app.reads_claims(relation) {
             let streamed = Streamed::Slice(relation, app.slice_name(relation, claims));
             let feed = match self.feeds.entry(streamed) {
                 Entry::Occupied(entry) => entry.into_mut(),

@@ -245,7 +245,7 @@ impl Inbox {
     pub async fn await_index(&self, app: &App, relation: RelationId) {
         /// Less than a client's patience with a silent edge.
         const PATIENCE: Duration = Duration::from_secs(5);
-        if app.is_sliced(relation) {
+        if app.reads_claims(relation) {
             let indexed = self.wait(move |committed| committed.want_index(relation).then_some(()));
             // The read that follows says what is wrong.
             _ = tokio::time::timeout(PATIENCE, indexed).await;

@@ -267,7 +267,7 @@ fn digests_of(replica: &Replica, is_wanted: impl Fn(RelationId) -> bool) -> Vec<
     let relations = replica
         .app()
         .relations()
-        .filter(|(id, it)| it.is_live() && is_wanted(*id) && !replica.app().is_sliced(*id));
+        .filter(|(id, it)| it.is_live() && is_wanted(*id) && !replica.app().reads_claims(*id));
     let relations =
         relations.filter(|(id, it)| !it.is_view() || !replica.app().follows_calendar(*id));
     let digests = relations.map(|(id, relation)| {

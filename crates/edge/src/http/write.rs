@@ -1,10 +1,11 @@
 //! Writes: from JSON to the core's terms. The core checks the rights and the limits.
 
-use std::sync::OnceLock;
+use std::{sync::OnceLock, time::SystemTime};
 
 use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_flow::{
-    Date, Definition, Edit, Key, Relation, RelationId, TallyKind, TallyOp, TallyOpError, Value,
+    Date, Definition, Edit, Generator, Relation, RelationId, TallyKind, TallyOp, TallyOpError,
+    Value,
 };
 use driftwood_protocol::{Caller, Refusal, Request, Response, Stamp, Write};
 use serde::{Deserialize, de::IgnoredAny};
@@ -14,7 +15,7 @@ use super::{Pinned, Shared, body::parse_json, write_room::VALUES_MAX};
 use crate::{
     api::{
         ColumnLists, CommitRequest, ErrorCode, Operation, PrepareReply, PrepareRequest, WriteReply,
-        WriteRequest, columns_from_json, row_from_json, whole_key_from_json,
+        WriteRequest, columns_from_json, row_from_json_with, whole_key_from_json,
     },
     failure::Failure,
 };
@@ -65,7 +66,7 @@ pub(super) async fn write(
     let UnparsedWrite { ops, wait } = parse_json(&body)?;
     let dated = OnceLock::new();
     let request = |writes: Vec<_>| {
-        dated.get_or_init(|| service.perishable(writes.iter().filter_map(Write::place)));
+        dated.get_or_init(|| service.perishable(writes.iter().map(Write::place)));
         Request::Write(caller.clone(), writes, wait.into())
     };
     let response = service.ask_to_write(&caller, &ops, &ColumnLists::default(), request).await?;
@@ -121,7 +122,7 @@ pub(super) async fn commit(
     service.take_room(&caller, &body).await?;
     let stamp = Stamp::decode(&stamp).map_err(Refusal::from)?;
     let updates = stamp.updates();
-    let dated = service.perishable(updates.iter().map(|it| (it.cell.tally, &it.cell.key)));
+    let dated = service.perishable(updates.iter().map(|it| (it.cell.tally, &*it.cell.key)));
     let request = Request::Commit(earlier.iter().fold(stamp, Stamp::after), wait.into());
     let response = match (service.inbox.request(request).await?, earlier) {
         (Response::Written(state, own), Some(earlier)) => {
@@ -174,7 +175,7 @@ impl Pinned {
     }
 
     /// For each of these keys that can expire, the agreed date on which it does.
-    fn perishable<'a>(&self, keys: impl Iterator<Item = (RelationId, &'a Key)>) -> Vec<Date> {
+    fn perishable<'a>(&self, keys: impl Iterator<Item = (RelationId, &'a [Value])>) -> Vec<Date> {
         keys.filter_map(|(tally, key)| self.app.get(tally)?.expires_on(key)).collect()
     }
 
@@ -256,7 +257,7 @@ impl Pinned {
             _ if self.app.may_write(&caller.role, id).is_none() => {
                 return Err(Refusal::MayNotWrite(relation.name.clone()).into());
             }
-            Definition::Table(_) => edit(id, relation, op).map(Write::Table),
+            Definition::Table(_) => edit(id, relation, caller, op).map(Write::Table),
             Definition::Tally(kind) => tally_write(id, relation, kind, op),
         };
         write.map_err(Failure::invalid)
@@ -271,9 +272,19 @@ fn text_bytes(value: &Value) -> usize {
     }
 }
 
-fn edit(table: RelationId, relation: &Relation, op: &Operation) -> Result<Edit, String> {
+fn edit(
+    table: RelationId,
+    relation: &Relation,
+    caller: &Caller,
+    op: &Operation,
+) -> Result<Edit, String> {
     Ok(match op {
-        Operation::Insert { row, .. } => Edit::Insert { table, row: row_from_json(relation, row)? },
+        Operation::Insert { row, .. } => {
+            let now_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
+            let generator = Generator { subject: caller.subject(), now_us, random: &rand::random };
+            let row = row_from_json_with(relation, row, |it| generator.default_of(it))?;
+            Edit::Insert { table, row }
+        }
         Operation::Update { key, set, .. } => {
             let columns = columns_from_json(relation, set)?;
             Edit::Update { table, key: whole_key_from_json(relation, key)?, columns }

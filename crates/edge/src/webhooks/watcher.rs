@@ -75,7 +75,7 @@ pub(crate) fn find_view(app: &App, name: &str) -> Result<RelationId, Failure> {
     let missing = || format!("there is no view {name:?} in the SQL file that is in force");
     let view = app.find(name).ok_or_else(|| Failure::new(ErrorCode::NotFound, missing()))?;
     DeviceError::unless_live(&app[view]).map_err(|it| Failure::invalid(it.to_string()))?;
-    if app.is_sliced(view) {
+    if app.reads_claims(view) {
         return Err(Failure::invalid(format!(
             "{name} reads a token's claims, and a webhook has none"
         )));

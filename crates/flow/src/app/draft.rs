@@ -62,6 +62,26 @@ impl Draft {
         self.add(Relation::new(name, columns, key_len, definition))
     }
 
+    /// Declares a table that devices write, which may be exported, local or partitioned.
+    pub fn device_table(
+        &mut self,
+        name: &str,
+        columns: Vec<Column>,
+        key_len: usize,
+        export: Export,
+        retention: Retention,
+    ) -> Result<RelationId, AppError> {
+        let only = ("has export = 'only', but edges merge its rows", "write export = 'also'");
+        let fault = (key_len > columns.len())
+            .then_some(("has a key longer than its row", "shorten the key"))
+            .or((export == Export::Only).then_some(only))
+            .or(retention_fault(retention, &columns, export))
+            .or(export_fault(name, &columns, export));
+        fault.map_or(Ok(()), |fault| Err(refuse(name, fault)))?;
+        let table = Relation::new(name, columns, key_len, Definition::Table(Concurrent::Merge));
+        self.add(Relation { export, retention, ..table })
+    }
+
     /// Declares a tally. Its columns are the key and then, unless `kind` is a set, the value.
     pub fn tally(
         &mut self,
@@ -88,20 +108,7 @@ impl Draft {
             let advice = "export a GROW ONLY SET, or copy this one with `driftwood export NAME`";
             return Err(refuse(name, ("has removals, which the export does not follow", advice)));
         }
-        let system_columns = ["tableoid", "xmin", "cmin", "xmax", "cmax", "ctid", "driftwood_row"];
-        if export != Export::Never && columns.iter().any(|it| system_columns.contains(&&*it.name)) {
-            let problem = "has a column that is named as the export's or PostgreSQL's own, such as xmin or ctid";
-            return Err(refuse(
-                name,
-                (problem, "rename it, so that the export can make its table"),
-            ));
-        }
-        let is_reserved = |start| name.to_ascii_lowercase().starts_with(start);
-        if ["driftwood_", "pg_", "sqlite_"].into_iter().any(is_reserved) && export != Export::Never
-        {
-            let problem = "starts as the export's own tables do, or its database's";
-            return Err(refuse(name, (problem, "give it another name")));
-        }
+        export_fault(name, &columns, export).map_or(Ok(()), |fault| Err(refuse(name, fault)))?;
         let key_len = columns.len().saturating_sub(usize::from(!kind.is_set()));
         let definition = Definition::Tally(kind);
         self.add(Relation {
@@ -152,7 +159,7 @@ impl Draft {
         self.add(Relation::new(name, columns, key_len, Definition::View(plan)))
     }
 
-    /// Gives `role` a right. Limits mean nothing for a table, and are not kept.
+    /// Gives `role` a right. Limits mean nothing for a table that only servers write, and are not kept.
     pub fn grant(&mut self, role: &str, id: RelationId, right: Right) -> Result<(), AppError> {
         let relation = self.app.get(id).ok_or(TypeError::NoRelation(id.0))?;
         let right = match (right, &relation.definition) {
@@ -163,7 +170,9 @@ impl Draft {
             (Right::Read, _) if !relation.is_live() => {
                 return Err(refuse(&relation.name, NOT_LIVE));
             }
-            (Right::Write(_), Definition::Table(_)) => Right::Write(Limits::NONE),
+            (Right::Write(_), Definition::Table(_)) if !relation.is_device_table() => {
+                Right::Write(Limits::NONE)
+            }
             _ => right,
         };
         let order = |g: &Grant| (g.role.clone(), g.relation, g.right != Right::Read);
@@ -258,6 +267,22 @@ fn refuse(name: &str, (problem, advice): Fault) -> AppError {
     AppError::Relation { name: name.into(), problem, advice }
 }
 
+fn export_fault(name: &str, columns: &[Column], export: Export) -> Option<Fault> {
+    let system_columns = ["tableoid", "xmin", "cmin", "xmax", "cmax", "ctid", "driftwood_row"];
+    let is_reserved = |start| name.to_ascii_lowercase().starts_with(start);
+    match () {
+        () if export == Export::Never => None,
+        () if columns.iter().any(|it| system_columns.contains(&&*it.name)) => Some((
+            "has a column that is named as the export's or PostgreSQL's own, such as xmin or ctid",
+            "rename it, so that the export can make its table",
+        )),
+        () => ["driftwood_", "pg_", "sqlite_"].into_iter().any(is_reserved).then_some((
+            "starts as the export's own tables do, or its database's",
+            "give it another name",
+        )),
+    }
+}
+
 fn retention_fault(retention: Retention, columns: &[Column], export: Export) -> Option<Fault> {
     match retention.keep_days {
         _ if retention.is_local && export != Export::Never => {
@@ -315,6 +340,17 @@ fn column_fault(relation: &Relation, index: usize) -> Option<Fault> {
         Definition::Tally(kind) if !is_key && kind.domain().ty != Some(column.ty) => Some((
             "has the wrong type for this tally",
             "a flag is a BOOLEAN, and any other value a BIGINT",
+        )),
+        Definition::Tally(_) if column.generated.is_some() => {
+            Some(("is in a tally, whose writes give their whole key", "remove its DEFAULT"))
+        }
+        _ if relation.is_device_table() && column.merge != Merge::LastWriter => Some((
+            "is in a table that devices write, where the last writer wins",
+            "remove its MERGE, or keep the value in a MAXIMUM or a MINIMUM",
+        )),
+        _ if column.generated.is_some_and(|it| it.ty() != column.ty) => Some((
+            "has a default of another type",
+            "gen_random_uuid() is a UUID, now() a TIMESTAMPTZ, and auth.uid() a TEXT",
         )),
         _ if column.default.type_of().is_some_and(|ty| ty != column.ty) => {
             Some(("has a default of another type", "give a default of the column's own type"))

@@ -27,6 +27,10 @@ impl Relation {
     pub(crate) fn identity(&self) -> u64 {
         match &self.definition {
             Definition::View(_) => digest(&self.name),
+            Definition::Table(_) if self.is_device_table() => {
+                let key = &self.columns[..self.key_len];
+                digest(&(&self.name, &self.definition, key, self.export, self.retention))
+            }
             Definition::Table(_) => {
                 digest(&(&self.name, &self.definition, &self.columns[..self.key_len]))
             }

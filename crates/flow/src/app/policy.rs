@@ -19,6 +19,9 @@ pub struct Policy {
     pub is_restrictive: bool,
     /// A condition on the key's columns and the claims.
     pub(crate) check: Expr,
+    /// It confines what the role is sent of a device table, and not what it writes.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_for_reads: bool,
 }
 
 /// The keys of one variable that one token may write.
@@ -41,7 +44,8 @@ impl App {
         claims: &Claims,
         relation: RelationId,
     ) -> Option<WriteCheck> {
-        let own = || self.policies.iter().filter(|it| it.relation == relation && it.role == role);
+        let for_writes = || self.policies.iter().filter(|it| !it.is_for_reads);
+        let own = || for_writes().filter(|it| it.relation == relation && it.role == role);
         let checks = |is_restrictive| {
             let policies = own().filter(|it| it.is_restrictive == is_restrictive);
             policies.map(|it| it.check.with_claims(claims)).collect()

@@ -17,6 +17,8 @@ pub enum Claim {
     Text(Vec<String>),
     /// Each element of the list at this path. It stands only among the candidates of [`Function::In`].
     Elements(Vec<String>),
+    /// The token's role. Only the feed of a device table reads it.
+    Role,
 }
 
 impl Claim {
@@ -24,6 +26,7 @@ impl Claim {
     pub(crate) fn values(&self, claims: &Claims) -> Vec<Value> {
         match self {
             Self::Subject => vec![claims.subject().into()],
+            Self::Role => vec![claims.role().into()],
             Self::Elements(path) if claims.text(path).is_some() => {
                 claims.list(path).iter().map(|text| Value::from(&**text)).collect()
             }
@@ -99,7 +102,7 @@ impl Plan {
 impl fmt::Display for Claim {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (Self::Text(path) | Self::Elements(path)) = self else {
-            return f.write_str("auth.uid()");
+            return f.write_str(if *self == Self::Role { "current_role" } else { "auth.uid()" });
         };
         f.write_str("auth.jwt()")?;
         path.iter().enumerate().try_for_each(|(index, step)| {

@@ -67,6 +67,10 @@ pub enum EditError {
         "this data has another definition of `{table}`: check that both sides run one SQL file"
     )]
     OtherDefinition { table: String },
+    #[error(
+        "a row of `{table}` may take 64 KB: keep large data elsewhere, and its address in the row"
+    )]
+    RowTooLarge { table: String },
 }
 
 impl Edit {
@@ -75,6 +79,15 @@ impl Edit {
         let (Self::Insert { table, .. } | Self::Update { table, .. } | Self::Delete { table, .. }) =
             self;
         *table
+    }
+
+    /// The key that it writes, if that is one of `relation`.
+    pub fn key(&self, relation: &Relation) -> Result<Key, EditError> {
+        let key = match self {
+            Self::Insert { row, .. } => Key::new(row.iter().take(relation.key_len).cloned()),
+            Self::Update { key, .. } | Self::Delete { key, .. } => key.clone(),
+        };
+        check_key(relation, &key).map(|()| key)
     }
 
     fn write(&self, relation: &Relation, draft: &mut Draft<Row>) -> Result<(), EditError> {
@@ -117,7 +130,7 @@ impl Author {
     }
 
     /// The delta that carries out `edits`, in order, on `catalog`.
-    pub(crate) fn write(
+    pub fn write(
         &mut self,
         app: &App,
         catalog: &Catalog,
@@ -163,12 +176,12 @@ fn with_updates_sorted(edits: &[Edit]) -> Vec<&Edit> {
 pub(super) fn table_named(app: &App, id: RelationId) -> Result<&Relation, EditError> {
     let relation = app.get(id).ok_or(EditError::UnknownRelation(id))?;
     match relation.definition {
-        Definition::Table(_) => Ok(relation),
+        Definition::Table(_) if !relation.is_device_table() => Ok(relation),
         _ => Err(EditError::NotATable { name: relation.name.clone() }),
     }
 }
 
-fn check_row(relation: &Relation, row: &[Value]) -> Result<(), EditError> {
+pub(crate) fn check_row(relation: &Relation, row: &[Value]) -> Result<(), EditError> {
     let (expected, found) = (relation.columns.len(), row.len());
     if expected != found {
         return Err(EditError::WrongWidth { table: relation.name.clone(), expected, found });
@@ -180,7 +193,7 @@ fn check_row(relation: &Relation, row: &[Value]) -> Result<(), EditError> {
 }
 
 /// Returns the column at `place`, if it may be set to `value`.
-pub(super) fn check_update<'a>(
+pub(crate) fn check_update<'a>(
     relation: &'a Relation,
     place: usize,
     value: &Value,
@@ -195,7 +208,7 @@ pub(super) fn check_update<'a>(
     }
 }
 
-pub(super) fn check_key(relation: &Relation, key: &[Value]) -> Result<(), EditError> {
+pub(crate) fn check_key(relation: &Relation, key: &[Value]) -> Result<(), EditError> {
     let bad_key = || EditError::BadKey { table: relation.name.clone() };
     relation.accepts_key(key).then_some(()).ok_or_else(bad_key)
 }

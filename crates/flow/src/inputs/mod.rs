@@ -9,3 +9,4 @@ pub(crate) mod visible;
 pub(crate) use catalog::Observer;
 pub use catalog::{Catalog, PageStart};
 pub use edit::{Author, Edit, EditError};
+pub(crate) use edit::{check_key, check_row, check_update};

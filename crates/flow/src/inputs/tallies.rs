@@ -75,8 +75,8 @@ impl Tallies {
     /// Adds the tallies of `app` that are not here yet.
     pub fn declare(&mut self, app: &App) {
         for (id, relation) in app.relations() {
-            let Some(kind) = relation.tally_kind() else { continue };
             self.partitioned.extend(relation.is_partitioned().then_some((id, relation.retention)));
+            let Some(kind) = relation.tally_kind() else { continue };
             self.tallies.get_or_insert_with(id, || Tally {
                 kind,
                 key_len: relation.key_len,

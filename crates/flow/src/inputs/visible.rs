@@ -4,7 +4,7 @@
 
 use driftwood_lattice::table::{Incarnation, Record, Table, Transition};
 
-use crate::{Column, Concurrent, Definition, Relation, Row, Value, graph::Batch};
+use crate::{Column, Concurrent, Definition, Relation, Row, Value, graph::Batch, rows::versions};
 
 impl Relation {
     /// A stored row of this table, whichever file it was written under: each column in this file's
@@ -33,10 +33,16 @@ pub(crate) fn rows_from<'a>(
     start: &[Value],
 ) -> impl Iterator<Item = Row> + use<'a> {
     let key_len = table.key_len().unwrap_or(0).min(start.len());
-    let mut incarnations = table.starting_at(Row::key(&start[..key_len])).peekable();
+    let first = Row::key(&start[..key_len]);
+    let mut merged =
+        relation.is_device_table().then(|| versions::starting_at(table, relation, first.clone()));
+    let mut incarnations = table.starting_at(first).peekable();
     // What is left to show of the current key, the least last.
     let mut rows = Vec::new();
     std::iter::from_fn(move || {
+        if let Some(merged) = &mut merged {
+            return merged.find_map(|(_, shown)| Some(shown?.row));
+        }
         if rows.is_empty() {
             let (key, _) = *incarnations.peek()?;
             while let Some((_, incarnation)) = incarnations.next_if(|(next, _)| *next == key) {

@@ -60,7 +60,7 @@ impl Replica {
     /// Whether [`Self::open_for`] need not first index `relation`. If it would have to, then from now
     /// on [`Self::index_more`] works on that.
     pub fn want_index(&mut self, relation: RelationId) -> bool {
-        if self.app().is_sliced(relation) && !self.derived.sliced.contains_key(&relation) {
+        if self.app().reads_claims(relation) && !self.derived.sliced.contains_key(&relation) {
             self.derived.pass_on_rises();
             let Derived { app, tallies, sliced, room, .. } = &mut self.derived;
             let purpose = Purpose::Sharing(room.clone());

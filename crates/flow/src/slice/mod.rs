@@ -22,8 +22,14 @@ pub use self::slices::{Born, Member, SliceDelta, Slices};
 use crate::{App, Claim, Claims, RelationId, app::digest};
 
 impl App {
-    /// Whether the rows of `relation` depend on the claims of who reads it.
+    /// Whether holders are sent `relation` as slices, which are verified and not merged. That is so if it
+    /// reads claims, or a device table, whose row may change though no dot dies.
     pub fn is_sliced(&self, relation: RelationId) -> bool {
+        self.get(relation).is_some_and(|it| !it.claims.is_empty() || it.reads_device_table)
+    }
+
+    /// Whether the rows of `relation` depend on the claims of who reads it.
+    pub fn reads_claims(&self, relation: RelationId) -> bool {
         !self.claims_read(relation).is_empty()
     }
 

@@ -17,6 +17,8 @@ pub(super) struct Grant {
     relations: Vec<Ident>,
     roles: Vec<Ident>,
     limits: Limits,
+    /// The same, with the default in place of none.
+    row_limits: Limits,
     /// Where the `WITH` is.
     with: Option<Span>,
     /// Where `WITH UNMATCHED ROWS` is.
@@ -61,7 +63,10 @@ impl Grant {
         if with.is_some() {
             parse_limits(statement, &mut limits)?;
         }
-        Ok(Self { privileges, relations, roles, limits, with, unmatched })
+        let or = |given, default| if given == u64::MAX { default } else { given };
+        let Limits { amount, keys } = Limits::DEFAULT;
+        let row_limits = Limits { amount: or(limits.amount, amount), keys: or(limits.keys, keys) };
+        Ok(Self { privileges, relations, roles, limits, row_limits, with, unmatched })
     }
 
     pub fn apply(&self, draft: &mut Draft) -> Outcome<()> {
@@ -74,9 +79,9 @@ impl Grant {
                 all && draft.app()[id].is_live() || self.privileges.contains(&Privilege::Select);
             let writes = self.privileges.contains(&Privilege::Insert)
                 || all && !matches!(definition, Definition::View(_));
-            limits_apply |= writes && matches!(definition, Definition::Tally(_));
-            let rights =
-                [reads.then_some(Right::Read), writes.then_some(Right::Write(self.limits))];
+            let is_device_table = draft.app()[id].is_device_table();
+            limits_apply |=
+                writes && (is_device_table || matches!(definition, Definition::Tally(_)));
             let is_view = matches!(definition, Definition::View(_));
             if let Some(span) = self.unmatched.filter(|_| !is_view) {
                 let message =
@@ -87,6 +92,10 @@ impl Grant {
                 if self.unmatched.is_some() {
                     draft.grant_unmatched(&role, id);
                 }
+                // Rows are large, and `ALL` is the usual grant on them. So only an operator's has no limits.
+                let is_limited = is_device_table && role != "operator";
+                let limits = if is_limited { self.row_limits } else { self.limits };
+                let rights = [reads.then_some(Right::Read), writes.then_some(Right::Write(limits))];
                 for right in rights.into_iter().flatten() {
                     draft.grant(&role, id, right).map_err(Fault::at(relation))?;
                 }

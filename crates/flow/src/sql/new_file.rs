@@ -26,6 +26,7 @@ impl App {
         }
         old.into_iter().try_for_each(|old| self.check_told_apart(old))?;
         self.device_grants().try_for_each(|grant| self.check_set_is_read(grant, old))?;
+        self.grants().iter().try_for_each(|grant| self.check_rows_are_read(grant))?;
         let mut reads = self.grants().iter().filter(|grant| grant.right == Right::Read);
         reads.try_for_each(|grant| self.check_unmatched(grant, old))
     }
@@ -61,6 +62,34 @@ impl App {
         Err(locate(self.source(), name, None, message, &help))
     }
 
+    /// A device edits the rows that it holds, and works out for itself a view of a local table.
+    fn check_rows_are_read(&self, Grant { role, relation, right }: &Grant) -> Result<(), SqlError> {
+        let (name, is_read) = (&self[*relation].name, *right == Right::Read);
+        let is_needed = match is_read {
+            true => self.reads_local_table(*relation),
+            false => self[*relation].is_device_table(),
+        };
+        let mut inputs = self.variables_of(*relation).into_iter();
+        let unread =
+            inputs.find(|&id| !self[id].is_local() && !self.may_read(role, self.feed_of(id)));
+        let Some(unread) = unread.filter(|_| is_needed && !self.may_write_tables(role)) else {
+            return Ok(());
+        };
+        let unread = &self[unread].name;
+        let message = match is_read {
+            true => format!(
+                "`{name}` reads a local table, so a device derives it, but `{role}` may not read `{unread}`"
+            ),
+            false => format!(
+                "`{role}` may write `{name}` but not read it, so a device could not edit a row, or tell that a key is deleted"
+            ),
+        };
+        let help = format!(
+            "GRANT SELECT ON {unread} TO {role}. On a table that devices write, a policy can confine that"
+        );
+        Err(locate(self.source(), name, None, message, &help))
+    }
+
     /// Each role that may write a set and is sent nothing of it, with that set. Only an earlier release took such a grant.
     pub fn blind_set_grants(&self) -> impl Iterator<Item = (&str, &str)> {
         let blind = self.grants().iter().filter(|it| self.writes_set_blindly(it));
@@ -91,7 +120,7 @@ impl App {
         }
         let is_later =
             matches!(&self[view].definition, Definition::View(it) if it.has_top_or_left_join());
-        let (work, instead) = match (is_later, self.is_sliced(view)) {
+        let (work, instead) = match (is_later, self.reads_claims(view)) {
             (true, _) => (
                 "applies the LIMIT, or finds what has no match,",
                 "have a server read the view, and write its rows to a table",

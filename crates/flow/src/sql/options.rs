@@ -16,6 +16,8 @@ const EXPORTS: &[(&str, Export)] =
 pub(super) struct Options {
     pub export: Option<Export>,
     pub keep_days: Option<u16>,
+    /// `writers = 'devices'`, and not `'servers'`.
+    pub is_for_devices: Option<bool>,
 }
 
 impl Options {
@@ -33,7 +35,11 @@ impl Options {
         let is_repeated = match name.as_str() {
             "export" => self.export.replace(parse_export(statement)?).is_some(),
             "keep" => self.keep_days.replace(parse_keep(statement)?).is_some(),
-            _ => return Err(Fault::unknown("option", &name, ["export", "keep"]).or_at(ident.span)),
+            "writers" => self.is_for_devices.replace(parse_writers(statement)?).is_some(),
+            _ => {
+                let fault = Fault::unknown("option", &name, ["export", "keep", "writers"]);
+                return Err(fault.or_at(ident.span));
+            }
         };
         if is_repeated {
             let fault = Fault::new(format!("`{name}` is given twice"), "keep one");
@@ -41,6 +47,12 @@ impl Options {
         }
         Ok(())
     }
+}
+
+fn parse_writers(statement: &mut Statement) -> Outcome<bool> {
+    statement.expect("=")?;
+    let writers = statement.choose(&[("'devices'", true), ("'servers'", false)]);
+    writers.ok_or_else(|| statement.expected("'devices' or 'servers'"))
 }
 
 fn parse_keep(statement: &mut Statement) -> Outcome<u16> {

@@ -12,7 +12,9 @@ use super::{
     options::Options,
     statement::{Statement, name_of},
 };
-use crate::{Column, Concurrent, Draft, Export, Merge, Precision, Retention, TallyKind, Type};
+use crate::{
+    Column, Concurrent, Draft, Export, Generated, Merge, Precision, Retention, TallyKind, Type,
+};
 
 const TALLIES: &[(&str, TallyKind)] = &[
     ("COUNTER", TallyKind::Counter),
@@ -151,6 +153,10 @@ impl Variable {
             field.nullable = Some(nullable);
             Ok("NULL or NOT NULL")
         } else if statement.eat("DEFAULT") {
+            field.column.generated = statement.choose(Generated::ALL);
+            if field.column.generated.is_some() {
+                return Ok("DEFAULT");
+            }
             let default = parse_default(statement, field.column.ty)?;
             field.column.default = default_value(&default, field.column.ty, &statement.misreadings)
                 .map_err(Fault::at(&field.name))?;
@@ -191,28 +197,37 @@ impl Variable {
             ..field.column.clone()
         });
         let (name, columns) = (name_of(&self.name), columns.collect());
+        let is_for_devices = self.is_local || self.options.is_for_devices == Some(true);
+        let export = self.options.export.unwrap_or(Export::Never);
         let declared = match (tally, self.keep_all) {
+            _ if self.options.is_for_devices.is_some() && (tally.is_some() || self.is_local) => {
+                let message =
+                    format!("`{name}` is a tally or local, so devices write it in any case");
+                return Err(Fault::new(message, "remove its `writers`"));
+            }
             (Some(_), Some(span)) => {
                 let message = "a tally merges its writes, so they never conflict";
                 return Err(Fault::new(message, "remove ON CONFLICT KEEP ALL").or_at(span));
             }
-            (Some(kind), None) => {
-                let export = self.options.export.unwrap_or(Export::Never);
-                draft.tally_with(&name, columns, kind, export, self.retention()?)
+            (Some(kind), None) => draft.tally_with(&name, columns, kind, export, self.retention()?),
+            (None, Some(span)) if is_for_devices => {
+                let message = "in a table that devices write, the later of two inserts wins";
+                return Err(Fault::new(message, "remove ON CONFLICT KEEP ALL").or_at(span));
+            }
+            (None, None) if is_for_devices && key_len > 0 => {
+                draft.device_table(&name, columns, key_len, export, self.retention()?)
             }
             (None, _)
-                if self.is_local
-                    || self.partition.is_some()
-                    || self.options.keep_days.is_some() =>
+                if !is_for_devices
+                    && (self.partition.is_some() || self.options.keep_days.is_some()) =>
             {
-                let message = format!("`{name}` is no tally, so it cannot be local or partitioned");
-                return Err(Fault::new(
-                    message,
-                    "give it a value such as a COUNTER, or make it a SET",
-                ));
+                let message = format!("`{name}` is no tally, so it cannot be partitioned");
+                let help =
+                    "add writers = 'devices', give it a value such as a COUNTER, or make it a SET";
+                return Err(Fault::new(message, help));
             }
-            (None, _) if self.options.export.is_some() => {
-                let help = "remove its WITH: `driftwood export NAME` copies the rows of a table";
+            (None, _) if !is_for_devices && self.options.export.is_some() => {
+                let help = "add writers = 'devices', or remove its WITH: `driftwood export NAME` copies the rows of a table";
                 return Err(Fault::new(format!("`{name}` is no tally, so it has no export"), help));
             }
             (None, _) if key_len == 0 => {
@@ -227,7 +242,7 @@ impl Variable {
     }
 
     fn retention(&self) -> Outcome<Retention> {
-        let (is_local, Options { export, keep_days }) = (self.is_local, &self.options);
+        let (is_local, Options { export, keep_days, .. }) = (self.is_local, &self.options);
         let Some(column) = &self.partition else {
             let fault = Fault::new("`keep` counts days", "put PARTITION BY (the day) before WITH");
             return keep_days.map_or(Ok(Retention { is_local, keep_days: None }), |_| Err(fault));

@@ -45,7 +45,7 @@ pub(super) fn list(old: &App, new: &App) -> Vec<Change> {
     }
     for Grant { role, relation, right } in old.grants() {
         let is_kept = match right {
-            Right::Read => new.may_read(role, *relation),
+            Right::Read => new.may_read(role, new.feed_of(*relation)),
             Right::Write(_) => new.may_write(role, *relation).is_some(),
         };
         if let Some(Relation { name, .. }) = new.get(*relation).filter(|_| !is_kept) {
@@ -62,7 +62,9 @@ pub(super) fn list(old: &App, new: &App) -> Vec<Change> {
             changes.push(Change::GrantExport { role: role.into(), is_granted });
         }
     }
-    for Grant { role, relation, .. } in new.grants().iter().filter(|it| it.right != Right::Read) {
+    let is_last_right =
+        |it: &&Grant| it.right != Right::Read || new.may_write(&it.role, it.relation).is_none();
+    for Grant { role, relation, .. } in new.grants().iter().filter(is_last_right) {
         let is_its_own = |it: &&Policy| it.role == *role && it.relation == *relation;
         let [before, now] =
             [old, new].map(|app| Vec::from_iter(app.policies().iter().filter(is_its_own)));

@@ -91,7 +91,7 @@ impl App {
         let tallies = whole_tallies.iter().filter(|(_, any)| !any.iter().all(is_sliced));
         let unsliced = Vec::from_iter(of_carriers.chain(tallies.map(|(tally, _)| *tally)));
         let variables =
-            self.relations().filter(|(id, _)| self.is_sliced(view) && unsliced.contains(id));
+            self.relations().filter(|(id, _)| self.reads_claims(view) && unsliced.contains(id));
         variables.map(|(_, variable)| variable.name.as_str()).collect()
     }
 

@@ -53,8 +53,20 @@ impl Maintained {
         tallies: &mut Tallies,
         rows_of: impl Fn(RelationId) -> Rows<'a>,
     ) -> Self {
+        Self::of_variables_for(None, app, views, purpose, tallies, rows_of)
+    }
+
+    /// The same for one reader's `claims`.
+    pub fn of_variables_for<'a>(
+        claims: Option<&Claims>,
+        app: &App,
+        views: &[RelationId],
+        purpose: Purpose,
+        tallies: &mut Tallies,
+        rows_of: impl Fn(RelationId) -> Rows<'a>,
+    ) -> Self {
         let views = views.iter().map(|&view| (view, Factors::of(app, view), None)).collect();
-        let mut maintained = Self::compile(app, views, None, None, purpose, tallies);
+        let mut maintained = Self::compile(app, views, None, claims, purpose, tallies);
         let scanned = maintained.scans.clone().into_iter();
         let mut tables = Vec::from_iter(scanned.filter(|(id, _)| app[*id].tally_kind().is_none()));
         // The largest goes last, so that each of its rows passes the joins while it is in the cache.

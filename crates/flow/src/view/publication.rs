@@ -27,6 +27,7 @@ use crate::{
     Value, ViewState,
     graph::{Compiler, Excess, Graph, NodeId, Purpose, Sign},
     inputs::tallies::{Rise, Tallies},
+    rows::versions::RowChange,
 };
 
 /// One published view.
@@ -157,6 +158,15 @@ impl Publication {
             shadows.extend(rivals.map(|(rival, _)| (rival.min(presence), rival.max(presence))));
         }
         self.feed(scan.source, removed, added, tallies);
+    }
+
+    /// Takes in a change of a row of a device table. Such a view is always sliced.
+    pub fn row_changed(&mut self, table: RelationId, change: &RowChange, tallies: &mut Tallies) {
+        if let Some(scan) = self.scans.get(&table).filter(|_| !self.is_ahead(table, &change.key)) {
+            let [before, after] = [&change.before, &change.after]
+                .map(|it| scan.blanked(it.derive(&scan.relation, &change.key)));
+            self.feed(scan.source, before, after, tallies);
+        }
     }
 
     fn feed(
@@ -329,13 +339,21 @@ impl Scan {
         let Relation { key_len, heading, .. } = &self.relation;
         let ids = self.columns.range(key_len..).map(|column| heading.columns()[column - key_len]);
         let cells = ids.map(|id| incarnation.dot_of(presence, id));
+        let row = self.blank(self.relation.row_of(incarnation));
+        Derivation { row, support: cells.chain([presence]).collect() }
+    }
+
+    fn blanked(&self, shown: Option<Derivation>) -> Option<Derivation> {
+        shown.map(|it| Derivation { row: self.blank(it.row), ..it })
+    }
+
+    fn blank(&self, row: Row) -> Row {
         let blanked = |(column, value): (usize, &Value)| {
             if self.columns.contains(&column) { value.clone() } else { Value::Null }
         };
-        let row = match self.relation.row_of(incarnation) {
-            row if row.len() == self.columns.len() => row,
-            row => Row::new(row.iter().enumerate().map(blanked)),
-        };
-        Derivation { row, support: cells.chain([presence]).collect() }
+        match row.len() == self.columns.len() {
+            true => row,
+            false => Row::new(row.iter().enumerate().map(blanked)),
+        }
     }
 }

@@ -222,7 +222,7 @@ fn what_no_replica_could_work_out_is_refused() {
         (format!("{view} WHERE c.ends > CURRENT_DATE()"), "no parentheses"),
         ("CREATE TABLE t (id BIGINT PRIMARY KEY, d DATE DEFAULT CURRENT_DATE)".into(), "its own answer"),
         ("GRANT INSERT ON spend TO phone; CREATE POLICY p ON spend FOR INSERT WITH CHECK (day = CURRENT_DATE)".into(), "days later"),
-        ("CREATE LOCAL TABLE t (id BIGINT PRIMARY KEY)".into(), "no tally"),
+        ("CREATE TABLE t (day DATE PRIMARY KEY) PARTITION BY (day)".into(), "no tally"),
         (format!("CREATE LOCAL TABLE t {counter} WITH (export = 'also')"), "never leaves"),
         (format!("CREATE LOCAL TABLE t {counter} PARTITION BY (id)"), "first column"),
         (format!("CREATE LOCAL TABLE t {counter} PARTITION BY (day) WITH (keep = 0)"), "number of days"),

@@ -17,6 +17,7 @@ mod policies;
 mod postgresql;
 mod prices;
 mod queries;
+mod rows;
 mod slices;
 mod slices_against_sqlite;
 mod typed;

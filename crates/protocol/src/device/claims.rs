@@ -78,11 +78,14 @@ impl Device {
             for Run { after: mut next, last } in runs.iter().map(|ids| stream.places(ids)) {
                 while next < last {
                     let updates = stream.read(disk, next, last)?.1.updates;
-                    for Update { cell: Cell { tally, lane, key }, amount } in updates {
+                    for update in updates {
                         next += 1;
-                        if outbox.is_in_doubt(WriteId(stream.offset + next)) {
+                        if outbox.is_in_doubt(WriteId(stream.offset + next))
+                            || update.is_of_row(&self.app)
+                        {
                             continue;
                         }
+                        let Update { cell: Cell { tally, lane, key }, amount } = update;
                         let total = totals.entry((tally, key)).or_default();
                         *total = on_top(&self.app, tally, *total, Level::in_lane(lane, amount));
                     }

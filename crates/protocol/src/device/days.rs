@@ -10,7 +10,7 @@
 use driftwood_flow::{Calendar, Date};
 use serde::{Deserialize, Serialize};
 
-use super::{Device, DeviceError, local_levels, own_levels::OwnLevel};
+use super::{Device, DeviceError, local_levels, own_levels::OwnLevel, rows};
 use crate::{OpenError, Storage, SyncReply, storage::Space, stored};
 
 const DAY_S: i64 = 24 * 60 * 60;
@@ -241,6 +241,9 @@ impl Device {
         let holder = self.subscriptions.holder_mut();
         if local_levels::restore(disk, holder).and(OwnLevel::erase_closed(disk, holder)).is_err() {
             disk.report_damage("level of a key");
+        }
+        if rows::load_local(disk, holder).is_err() {
+            disk.report_damage("local row");
         }
     }
 }

@@ -1,15 +1,21 @@
 //! Why a device turns a call down.
 
-use driftwood_flow::{Relation, TallyOpError};
+use driftwood_flow::{EditError, Relation, TallyOpError};
 
 use crate::{OpenError, download::DownloadError};
 
 /// Why a device turned a call down. Each name is that of the variable or view.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DeviceError {
-    /// Devices write only tallies.
-    #[error("a device cannot write `{0}`: it is not a counter, set, flag, maximum or minimum")]
+    /// Only a tally takes such a write.
+    #[error("a device cannot write `{0}` so: it is not a counter, set, flag, maximum or minimum")]
     NotATally(String),
+    /// Only a table that devices write takes their rows.
+    #[error("a device cannot write rows of `{0}`: that takes a table WITH (writers = 'devices')")]
+    NotForDevices(String),
+    /// The row does not suit its table, or is not there to update.
+    #[error(transparent)]
+    Row(#[from] EditError),
     /// The role may not write the tally.
     #[error("this role may not write `{0}`; use another token, or GRANT INSERT in the SQL file")]
     MayNotWrite(String),

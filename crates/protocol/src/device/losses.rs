@@ -16,7 +16,7 @@ use driftwood_flow::RelationId;
 use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, carried, local_levels, own_levels::OwnLevel};
+use super::{Device, carried, local_levels, own_levels::OwnLevel, rows::OwnRows};
 use crate::{
     Check, Epoch, OpenError, Storage, SyncReply,
     download::{Subscriptions, set_lengths},
@@ -156,6 +156,7 @@ impl Device {
         if replaced.is_empty() && !is_over {
             return Ok(());
         }
+        self.settle_rows(disk);
         let mut seen = self.subscriptions.shown_levels(disk);
         OwnLevel::scan(disk, &self.app, |place, own| {
             seen.entry(place).or_default().merge(&own.level);
@@ -168,12 +169,15 @@ impl Device {
         if !self.losses.is_resetting() {
             self.take_back_date(disk);
         }
-        self.subscriptions = Subscriptions::open(self.app.clone(), &self.identity.claims, disk)?;
+        self.subscriptions =
+            Subscriptions::open(self.app.clone(), &self.identity.claims_in_role(), disk)?;
         if is_over {
             let unsafe_totals = self.unsafe_totals(disk)?;
             OwnLevel::rebuild(disk, &self.app, &unsafe_totals)?;
             self.forget_unread_writes(disk)?;
+            self.erase_unsendable_rows(disk);
         }
+        self.rows = OwnRows::load(disk, self.subscriptions.holder_mut())?;
         self.recalled = OwnLevel::restore(disk, &self.app, &mut self.subscriptions)?;
         local_levels::restore(disk, self.subscriptions.holder_mut())?;
         seen.retain(|(tally, key), level| !self.holder().level(*tally, key).covers(level));

@@ -27,6 +27,7 @@ mod own_levels;
 mod page;
 mod record;
 mod replica;
+mod rows;
 mod salvage;
 mod session;
 mod slices;

@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use driftwood_flow::{Key, RelationId};
+use driftwood_lattice::Lane;
 use serde::{Deserialize, Serialize};
 
 use super::writes::Writes;
-use crate::{Mark, Update, stored, wire};
+use crate::{Cell, Mark, Update, stored, wire};
 
 /// So many updates with integer keys take about 500 bytes.
 pub(super) const PAGE_UPDATES: u64 = 64;
@@ -30,6 +32,11 @@ struct Joins {
     at_base: bool,
     /// A bit for the place after each update.
     after: u64,
+}
+
+/// What stands in the place of an update that is erased.
+fn blank() -> Update {
+    Update { cell: Cell { tally: RelationId(0), lane: Lane::Up, key: Key::new([]) }, amount: 0 }
 }
 
 impl Page {
@@ -112,6 +119,25 @@ impl Page {
                 writes.tags.extend(tag.map(|&(_, tag)| (writes.updates.len(), tag)));
             }
         }
+    }
+
+    /// Erases its updates up to `seq`, unless none is `chosen`. A tag keeps the marks from there on.
+    pub fn blank_through(&mut self, seq: u64, chosen: impl Fn(&Update) -> bool) -> bool {
+        let count = (seq - self.base.seq) as usize;
+        if !self.updates[..count].iter().any(chosen) {
+            return false;
+        }
+        let mark = self.mark_at(seq);
+        self.updates[..count].fill(blank());
+        self.tags.retain(|&(end, _)| end > count);
+        self.tags.insert(0, (count, mark.chain.wrapping_sub(self.mark_at(seq).chain)));
+        true
+    }
+
+    /// The place after the updates that are erased, if any are.
+    pub fn blanked_end(&self) -> Option<u64> {
+        let count = self.updates.iter().take_while(|it| **it == blank()).count();
+        (count > 0).then_some(self.base.seq + count as u64)
     }
 
     /// The page without what lies above `seq`. It is never appended to again.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_flow::{App, Changes, Claims, Holder, Key, RelationId, TallyOp};
+use driftwood_flow::{App, Changes, Claims, Edit, Holder, Key, RelationId, TallyOp};
 use driftwood_lattice::{Lattice, Level};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,6 +14,7 @@ use super::{
     losses::Losses,
     own_levels::OwnLevel,
     record::DeviceRecord,
+    rows::OwnRows,
     salvage::note_subscription,
     tokens::SavedTokens,
     unreflected::UnreflectedLedgers,
@@ -34,6 +35,7 @@ pub struct Device {
     pub(super) identity: Identity,
     pub(super) record: DeviceRecord,
     pub(super) subscriptions: Subscriptions,
+    pub(super) rows: OwnRows,
     pub(super) losses: Losses,
     pub(super) clock: Clock,
     /// As [`Status::expired`].
@@ -78,6 +80,11 @@ impl Identity {
         self.claims.subject()
     }
 
+    /// What decides its slices.
+    pub(super) fn claims_in_role(&self) -> Claims {
+        self.claims.in_role(&self.role)
+    }
+
     /// Whom an edge takes the device for.
     pub fn caller(&self) -> Caller {
         Caller { role: self.role.clone(), claims: self.claims.clone() }
@@ -97,9 +104,10 @@ impl Device {
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let stored = DeviceRecord::load(disk, &app, identity.subject())?;
-        let mut subscriptions = Subscriptions::open(app.clone(), &identity.claims, disk)?;
+        let mut subscriptions = Subscriptions::open(app.clone(), &identity.claims_in_role(), disk)?;
         let recalled = OwnLevel::restore(disk, &app, &mut subscriptions)?;
         local_levels::restore(disk, subscriptions.holder_mut())?;
+        let rows = OwnRows::load(disk, subscriptions.holder_mut())?;
         subscriptions.holder_mut().step();
 
         let carries_on = start.vouched && stored.is_some();
@@ -116,6 +124,7 @@ impl Device {
             identity: identity.clone(),
             record,
             subscriptions,
+            rows,
             losses: Losses::load(disk)?,
             clock: Clock::load(disk)?,
             expired: super::expired::load(disk)?,
@@ -172,7 +181,19 @@ impl Device {
         disk: &mut dyn Storage,
         writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
     ) -> Result<WriteId, DeviceError> {
+        self.write_with_rows(disk, writes, &[], 0)
+    }
+
+    /// The same, together with `edits` of device tables. The device's clock gives `clock_ms` since 1970.
+    pub fn write_with_rows(
+        &mut self,
+        disk: &mut dyn Storage,
+        writes: impl IntoIterator<Item = (RelationId, Key, TallyOp)>,
+        edits: &[Edit],
+        clock_ms: u64,
+    ) -> Result<WriteId, DeviceError> {
         let (mut levels, mut grants) = (BTreeMap::new(), BTreeMap::new());
+        let rows = self.draft_rows(edits, clock_ms, &mut grants)?;
         let (writes, mut updates, mut blind) = (Vec::from_iter(writes), Vec::new(), 0);
         self.recall_keys(disk, writes.iter().map(|(tally, key, _)| (*tally, key)));
         for (tally, key, op) in writes {
@@ -217,7 +238,8 @@ impl Device {
             }
             updates.extend((!is_local).then_some(update));
         }
-        let is_change = !levels.is_empty() || blind > 0;
+        updates.extend(rows.iter().filter(|it| !self.app[it.table].is_local()).map(Update::of_row));
+        let is_change = !levels.is_empty() || blind > 0 || !rows.is_empty();
         if !updates.is_empty() {
             for (&tally, grants) in &grants {
                 let fits =
@@ -246,6 +268,7 @@ impl Device {
         }
         if is_change {
             self.note_blind(disk, blind);
+            self.keep_rows(disk, rows);
             levels.retain(|(tally, key), _| {
                 self.app[*tally].is_live() && !self.holder().has_closed(*tally, key)
             });
@@ -271,7 +294,11 @@ impl Device {
         DeviceError::unless_live(&self.app[relation])?;
         if self.app[relation].is_local() {
             return Ok(());
+        } else if self.app.reads_local_table(relation) {
+            let mut inputs = self.app.variables_of(relation).into_iter();
+            return inputs.try_for_each(|input| self.subscribe(disk, input));
         }
+        let relation = self.app.feed_of(relation);
         if ![&self.app, self.subscriptions.followed()]
             .iter()
             .any(|app| app.may_read(&self.identity.role, relation))
@@ -310,6 +337,7 @@ impl Device {
         relation: RelationId,
         needs_lengths: impl Fn(RelationId) -> bool,
     ) {
+        let relation = self.app.feed_of(relation);
         self.subscriptions.unsubscribe(disk, relation, needs_lengths);
         note_subscription(disk, relation, false);
         self.record.save(disk);
@@ -317,7 +345,7 @@ impl Device {
 
     /// Fetches `relation` in pieces of about `bytes`: smaller ones suit a connection that often breaks.
     pub fn set_piece_bytes(&mut self, disk: &mut dyn Storage, relation: RelationId, bytes: u32) {
-        self.subscriptions.set_piece_bytes(disk, relation, bytes);
+        self.subscriptions.set_piece_bytes(disk, self.app.feed_of(relation), bytes);
         self.conclude(disk);
     }
 
@@ -339,7 +367,7 @@ impl Device {
 
     /// Makes room by erasing the rows and values that no view shows any more. Says whether there may have been any.
     pub fn compact(&mut self, disk: &mut dyn Storage) -> bool {
-        let has_compacted = self.subscriptions.compact(disk);
+        let has_compacted = self.subscriptions.compact(disk, |_| true);
         if has_compacted {
             self.conclude(disk);
         }
@@ -356,7 +384,7 @@ impl Device {
         self.subscriptions.copy_lengths(disk);
     }
 
-    /// What the device has subscribed to.
+    /// What the device has subscribed to. For a device table, that is [its feed](App::feed_of).
     pub fn subscribed(&self) -> impl Iterator<Item = RelationId> {
         self.subscriptions.relations()
     }
@@ -404,6 +432,7 @@ impl Device {
             in_doubt: outbox.in_doubt(),
             waiting: outbox.waiting().len(),
             refused: outbox.refused(),
+            overruled: self.rows.overruled_count,
             expired: self.expired,
             blind: self.blind,
             last_sync_ms: *last_sync_ms,

@@ -508,7 +508,9 @@ impl Device {
             self.losses.save(disk);
         }
         if received.as_ref().is_ok_and(|&is_over| is_over) && session.outcome.is_none() {
+            let last_sync_ms = self.record.last_sync_ms;
             session.outcome = Some(self.end_sync(now_ms, session, reply));
+            self.forget_beaten_values(disk, last_sync_ms);
         }
         if self.unreflected != unreflected {
             self.unreflected.save(disk);
@@ -595,6 +597,9 @@ impl Device {
             }
         }
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
+        if session.deliveries.is_empty() {
+            self.settle_rows(disk);
+        }
         if self.question(session).is_some() {
             return Ok(reply.catching_up);
         }
@@ -613,6 +618,15 @@ impl Device {
     ) -> Result<bool, DeviceError> {
         if download::erased_levels::take_need_of_check(disk) {
             self.losses.epoch = None;
+        }
+        // No check names a row. But in a new epoch, one that a current edge lacks is taken for lost.
+        let is_current = !session.is_edge_behind && !session.may_be_stale;
+        let may_reset = !session.has_reset && !self.losses.is_resetting();
+        if self.losses.epoch.is_none() && is_current && may_reset && self.shows_unsendable_rows() {
+            self.begin_reset(disk);
+            session.fetch_afresh(self.readable());
+            session.has_reset = true;
+            return Ok(true);
         }
         if matches!(session.checking, Checking::NotBegun)
             && !self.losses.is_resetting()

@@ -39,6 +39,9 @@ pub struct Status {
     pub waiting: u64,
     /// How many of them are [refused](Stage::Refused), and not yet discarded.
     pub refused: u64,
+    /// How many inserts of rows have had no effect, and are not yet discarded. Each lost to a delete or
+    /// an insert of its key that the device had not seen.
+    pub overruled: u64,
     /// How many were not yet safe when their day closed, in a tally that is not exported. They count nowhere,
     /// though they are handed over as ever.
     pub expired: u64,

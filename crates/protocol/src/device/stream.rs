@@ -11,7 +11,7 @@ use super::{
     writes::Writes,
 };
 use crate::{
-    LedgerId, Mark, OpenError, Receipt, Run, Storage, Updates,
+    LedgerId, Mark, OpenError, Receipt, Run, Storage, Update, Updates,
     ranges::Runs,
     storage::{Space, require},
 };
@@ -189,15 +189,25 @@ impl Stream {
         self.safe = self.safe.max(folded);
     }
 
+    /// Folded updates stay until their page is full. This erases those, if any is `chosen`.
+    pub fn blank_folded(&self, disk: &mut dyn Storage, chosen: impl Fn(&Update) -> bool) {
+        if !self.folded.is_multiple_of(PAGE_UPDATES)
+            && let Ok(mut page) = self.page_at(disk, self.folded)
+            && page.blank_through(self.folded, chosen)
+        {
+            disk.put(&self.page_key(self.folded), &page.encode());
+        }
+    }
+
     /// Moves the head on to the end of the last page, among those on `disk` and the `strays`.
     pub fn catch_up(&mut self, disk: &mut dyn Storage, strays: &Strays) {
-        let mut head = self.head;
+        let (mut head, mut blanked) = (self.head, None);
         let mut visit = |key: &[u8], page: &[u8]| {
-            if let Some(page) = Page::decode(page)
-                && key == self.page_key(page.base.seq)
-                && page.end().seq > head.seq
-            {
-                head = page.end();
+            if let Some(page) = Page::decode(page).filter(|it| key == self.page_key(it.base.seq)) {
+                blanked = blanked.max(page.blanked_end());
+                if page.end().seq > head.seq {
+                    head = page.end();
+                }
             }
         };
         self.scan_pages(disk, &mut visit);
@@ -205,6 +215,8 @@ impl Stream {
             pages.iter().filter(|_| key.starts_with(&self.prefix())).for_each(|it| visit(key, it));
         }
         self.head = head;
+        // Those were folded, whatever an old record says.
+        blanked.into_iter().for_each(|end| self.fold(disk, end));
     }
 
     /// Ends the stream before the first write that reaches into a page that cannot be read, and says

@@ -180,7 +180,7 @@ impl Device {
         self.record.check_subject(identity.subject())?;
         if *identity != self.identity {
             if identity.role != self.identity.role || identity.claims != self.identity.claims {
-                self.subscriptions.set_claims(disk, &identity.claims);
+                self.subscriptions.set_claims(disk, &identity.claims_in_role());
                 self.record.outdate_plans();
             }
             self.identity.clone_from(identity);

@@ -1,6 +1,6 @@
 //! The writes that are not safe, for the application to read, and to discard if edges decline them.
 
-use driftwood_flow::{Key, RelationId, TallyKind, TallyOp};
+use driftwood_flow::{Key, RelationId, RowWrite, TallyKind, TallyOp, Value};
 
 use super::{Device, DeviceError, Stage, WriteId};
 use crate::{Run, Storage, Update};
@@ -19,8 +19,12 @@ pub struct Undelivered {
     pub tally: String,
     /// The key.
     pub key: Key,
-    /// What it does.
+    /// What it does to a tally. For a row, `Remove` if it is a delete, and otherwise `Insert`.
     pub op: TallyOp,
+    /// `add`, `insert`, `remove` or `offer`. For a row, `insert`, `update` or `delete`.
+    pub operation: &'static str,
+    /// The values that it writes to a row, after the key, each with its column's name.
+    pub columns: Vec<(String, Value)>,
 }
 
 /// Why a write is not safe.
@@ -33,6 +37,9 @@ pub enum Holdup {
     Waiting,
     /// It is [refused for good](Stage::Refused).
     Refused,
+    /// It is an insert that has had no effect: see [`Status::overruled`](super::Status::overruled).
+    /// The rest of its write counts as ever.
+    Overruled,
 }
 
 impl Holdup {
@@ -42,13 +49,33 @@ impl Holdup {
             Self::Pending => "pending",
             Self::Waiting => "waiting",
             Self::Refused => "refused",
+            Self::Overruled => "overruled",
         }
     }
 }
 
 impl Device {
-    /// The first writes after `after` that are not safe, each whole. Empty if there are no more.
+    /// The first writes after `after` that are not safe, each whole, or that have overruled inserts. Empty
+    /// if there are no more.
     pub fn undelivered(
+        &self,
+        disk: &mut dyn Storage,
+        after: WriteId,
+    ) -> Result<Vec<Undelivered>, DeviceError> {
+        let mut found = self.not_safe(disk, after)?;
+        let is_full = found.len() >= PAGE_UPDATES;
+        let last = found.last().filter(|_| is_full).map_or(WriteId(u64::MAX), |it| it.write);
+        for (write, row) in self.overruled_rows(disk)? {
+            if after < write && write <= last {
+                let insert = self.describe(write, Update::of_row(&row));
+                found.push(Undelivered { reason: Holdup::Overruled, ..insert });
+            }
+        }
+        found.sort_by_key(|it| it.write);
+        Ok(found)
+    }
+
+    fn not_safe(
         &self,
         disk: &mut dyn Storage,
         WriteId(after): WriteId,
@@ -84,15 +111,19 @@ impl Device {
     }
 
     /// Lets go of a write that is refused or waiting. It is never sent again. Given one that is in
-    /// doubt, it lets go of all those.
+    /// doubt, it lets go of all those. Given one with overruled inserts, it forgets only those.
     pub fn discard(&mut self, disk: &mut dyn Storage, write: WriteId) -> Result<(), DeviceError> {
+        if self.discard_overruled(disk, write) {
+            self.conclude(disk);
+            return Ok(());
+        }
         match self.holdup(write) {
             Holdup::Pending if self.record.outbox.is_in_doubt(write) => {
                 self.record.outbox.discard_doubts();
                 self.conclude(disk);
                 return Ok(());
             }
-            Holdup::Pending => return Err(DeviceError::NotDeclined),
+            Holdup::Pending | Holdup::Overruled => return Err(DeviceError::NotDeclined),
             // The device's own numbers still have it, so the next sync must check them.
             Holdup::Waiting => {
                 self.losses.epoch = None;
@@ -105,6 +136,7 @@ impl Device {
             Holdup::Refused => {}
         }
         let discarded = self.record.outbox.discard(disk, write);
+        self.settle_rows(disk);
         self.conclude(disk);
         discarded
     }
@@ -127,6 +159,17 @@ impl Device {
         let tally = relation.map_or_else(|| format!("#{number}"), |it| it.name.clone());
         let kind = relation.and_then(|it| it.tally_kind());
         let op = kind.unwrap_or(TallyKind::PnCounter).op(cell.lane, amount);
-        Undelivered { write, reason: self.holdup(write), tally, key: cell.key, op }
+        let (reason, operation, columns) = (self.holdup(write), op.name(), Vec::new());
+        let table = relation.filter(|it| it.is_device_table());
+        let Some((table, row)) = table.zip(RowWrite::decode(cell.tally, &cell.key)) else {
+            return Undelivered { write, reason, tally, key: cell.key, op, operation, columns };
+        };
+        let (op, operation) = match row.state.birth() {
+            None => (TallyOp::Insert, "update"),
+            Some(_) if row.state.is_present() => (TallyOp::Insert, "insert"),
+            Some(_) => (TallyOp::Remove, "delete"),
+        };
+        let columns = row.named_values(table);
+        Undelivered { write, reason, tally, key: row.key, op, operation, columns }
     }
 }

@@ -74,6 +74,7 @@ impl Device {
         let mut readable = app.relations().filter(|&(id, _)| app.may_read(&self.identity.role, id));
         self.app[tally].is_live()
             && !self.app[tally].is_local()
+            && !self.app[tally].is_device_table()
             && !readable.any(|(id, _)| app.variables_of(id).contains(&tally))
     }
 

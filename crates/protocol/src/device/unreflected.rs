@@ -59,7 +59,9 @@ impl UnreflectedLedgers {
             while next < last {
                 let mut updates = stream.read(disk, next, last)?.1.updates;
                 next += updates.len() as u64;
-                updates.retain(|it| app.get(it.cell.tally).is_none_or(Relation::is_live));
+                updates.retain(|it| {
+                    app.get(it.cell.tally).is_none_or(Relation::is_live) && !it.is_of_row(app)
+                });
                 self.entry(stream.ledger).extend(updates);
             }
         }

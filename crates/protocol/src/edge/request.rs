@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use driftwood_flow::{Changes, Claims, Edit, Key, RelationId, TallyOp};
+use driftwood_flow::{Changes, Claims, Edit, Key, RelationId, TallyOp, Value};
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
@@ -103,11 +103,12 @@ pub enum Write {
 }
 
 impl Write {
-    /// Its tally and key, if it is to a tally.
-    pub fn place(&self) -> Option<(RelationId, &Key)> {
+    /// Its variable, and values that start with its key.
+    pub fn place(&self) -> (RelationId, &[Value]) {
         match self {
-            Self::Table(_) => None,
-            Self::Tally(tally, key, _) => Some((*tally, key)),
+            Self::Table(Edit::Insert { table, row }) => (*table, row),
+            Self::Table(Edit::Update { table, key, .. } | Edit::Delete { table, key })
+            | Self::Tally(table, key, _) => (*table, key),
         }
     }
 }

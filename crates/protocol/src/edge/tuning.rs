@@ -16,6 +16,8 @@ pub struct Tuning {
     pub page_bytes: usize,
     /// Logs grow at least this large before a checkpoint: more is cheaper, but slower to replay.
     pub log_bytes: usize,
+    /// A value that is overwritten in a table that devices write leaves the disk within twice this time.
+    pub forget_ms: u64,
     /// Of the edits that no other edge has, the newest this much are kept one by one. Older ones are merged.
     pub lone_bytes: usize,
     /// Up to this many changed totals are shown at once. More wait a moment, to be shown together.
@@ -40,6 +42,7 @@ impl Default for Tuning {
             piece_bytes: 32 << 10,
             page_bytes: 1 << 20,
             log_bytes: 2 << 20,
+            forget_ms: 3_600_000,
             lone_bytes: 256 << 10,
             prompt_cells: 512,
             unfolded_bytes: 4 << 20,

@@ -227,6 +227,7 @@ impl Edge {
         let catching_up = self.identity.catching_up;
         // The first answer brings the edits in bulk. After it, the wait for the rest may be long.
         let fetches = (!catching_up || self.catch_up.has_an_answer()) && !self.is_retired();
+        let sweeps = turn.is_new_round && fetches && !catching_up;
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let State { ledgers, tree, edits, roll_call, .. } = &mut self.state;
         ledgers.poll(catching_up, tree, io);
@@ -236,6 +237,9 @@ impl Edge {
         if fetches {
             edits.fetch(io);
             self.put_off.ask(&mut self.catch_up, io);
+        }
+        if sweeps {
+            edits.sweep_rows(self.identity.seat, io);
         }
         edits.poll(&self.neighbours, io);
         ledgers.end_recovery_logs(roll_call, io);

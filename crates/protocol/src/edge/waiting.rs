@@ -10,6 +10,7 @@ use driftwood_lattice::Lattice;
 
 use super::{
     Io, State,
+    clients::rows::{take_admitted_rows, take_rows_of_twins},
     edits::{Enclosure, Grounds, rests_on_overlay},
     ledger::Ledgers,
 };
@@ -34,6 +35,7 @@ struct Waiter {
 impl Waiting {
     /// Counts the batches that are due, and shows their edits.
     pub fn poll(&mut self, is_new_round: bool, state: &mut State, io: &mut Io) {
+        take_rows_of_twins(state, io);
         let mut before = std::mem::take(&mut self.batches);
         for (id, counted_at) in state.ledgers.waiting() {
             let read = || {
@@ -111,13 +113,15 @@ fn is_due(id: BatchId, enclosure: &Enclosure, state: &mut State, io: &mut Io) ->
 }
 
 fn release(id: BatchId, grounds: Grounds, state: &mut State, io: &mut Io) {
-    let Some(enclosure) = load(id, io) else { return };
+    let Some(mut enclosure) = load(id, io) else { return };
+    take_admitted_rows(id, &mut enclosure, state, io);
     let State { edits, ledgers, tree, views, .. } = state;
     let ties = enclosure.ties();
     let is_tied = !ties.is_empty() && io.links.ties.own().covers(&ties);
     let is_on_overlay = enclosure.permits.iter().any(|it| rests_on_overlay(Some(&it.levels), tree));
     // The batch of an earlier release, or one that was made again from its edit, has no tie.
-    let lacks_tie = ties.is_empty() && !edits.seen().covers(&enclosure.dots());
+    let lacks_tie =
+        ties.is_empty() && !edits.seen().covers(&enclosure.dots()) && !enclosure.has_only_rows();
     if edits.commit_enclosed(enclosure, grounds, tree, io).is_err() {
         io.note("messages_malformed");
     }

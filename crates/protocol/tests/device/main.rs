@@ -19,6 +19,7 @@ mod policies;
 mod reading;
 mod releases;
 mod resumed;
+mod rows;
 mod sealed;
 mod sets;
 mod slices;

@@ -4,15 +4,15 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use driftwood_device::sync::{Commit, Network, Platform, Retry, Schedule};
-use driftwood_device::{Token, only_device_role, read};
-use driftwood_flow::{App, Key, RelationId, TallyOp};
+use driftwood_device::{Call as Drafted, Token, only_device_role, read};
+use driftwood_flow::{App, Generator};
 use driftwood_protocol::device::{DeviceError, WriteId};
 
 use super::disk::DiskError;
 use super::state::{Shared, State};
 use super::{Error, host, shell};
 use crate::answer::Answer;
-use crate::call::{Call, Options, compile};
+use crate::call::{Call, Options, Write, compile};
 
 pub struct Device {
     app: Arc<App>,
@@ -58,7 +58,8 @@ impl Device {
             Call::Subscribe(name) => {
                 let relation = read::relation(app, &name)?;
                 // Games repeat this at each launch, when the disk may be full.
-                let is_held = state.core().await?.subscribed().any(|held| held == relation);
+                let is_held =
+                    state.core().await?.subscribed().any(|held| held == app.feed_of(relation));
                 let commit = if is_held { Commit::WhenThereIsRoom } else { Commit::Now };
                 state.transact(commit, |core, disk| core.subscribe(disk, relation)).await?;
                 Ok(Answer::plain(!is_held))
@@ -67,12 +68,14 @@ impl Device {
                 state.unsubscribe(read::relation(app, &name)?).await.map(done)
             }
             Call::Write(writes) => {
-                let writes = writes.iter().map(|write| {
-                    let (tally, key, op) = write.resolve(app)?;
-                    Ok((read::relation(app, tally)?, key, op))
-                });
-                let writes = writes.collect::<Result<Vec<_>, Error>>()?;
-                save(state, &writes).await.map(|write| Answer::plain(write.0))
+                let call = draft(app, state, &writes)?;
+                save(state, &call).await.map(|write| Answer::plain(write.0))
+            }
+            Call::InsertRow(write) => {
+                let call = draft(app, state, std::slice::from_ref(&write))?;
+                save(state, &call).await?;
+                let rows = Vec::from_iter(call.inserted_rows().cloned());
+                Ok(Answer::rows(app, &write.variable, &rows))
             }
             Call::Undelivered(after) => {
                 let answer = state.transact(Commit::WhenThereIsRoom, |core, disk| {
@@ -158,9 +161,19 @@ impl Device {
     }
 }
 
-async fn save(state: &mut State, writes: &[(RelationId, Key, TallyOp)]) -> Result<WriteId, Error> {
+fn draft(app: &App, state: &State, writes: &[Write]) -> Result<Drafted, Error> {
+    let operations = writes.iter().map(|write| write.resolve(app));
+    let generator = Generator {
+        subject: state.token.identity.claims.subject(),
+        now_us: host::unix_ms().unwrap_or(0).cast_signed().saturating_mul(1000),
+        random: &|| host::random().to_le_bytes(),
+    };
+    Drafted::new(app, operations.collect::<Result<Vec<_>, Error>>()?, &generator)
+}
+
+async fn save(state: &mut State, call: &Drafted) -> Result<WriteId, Error> {
     loop {
-        match state.transact(Commit::Now, |core, disk| core.write(disk, writes.to_vec())).await {
+        match state.transact(Commit::Now, |core, disk| call.save(core, disk)).await {
             // A download can be fetched again, so it must not take the room of a write.
             Err(Error::Store(DiskError::Full)) if state.core().await?.has_partial_downloads() => {
                 let dropped = state.transact(Commit::Now, |core, disk| {

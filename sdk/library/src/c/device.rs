@@ -7,7 +7,7 @@ use super::{
     result::{DriftwoodResult, call},
     rows::{DriftwoodRows, DriftwoodValue, values},
 };
-use crate::{Device, Operation, Options, Status, Write};
+use crate::{Device, NamedValue, Operation, Options, Status, Write, error::Result};
 
 /// What a device is told when it opens. Strings are UTF-8, here as everywhere, and are copied.
 #[repr(C)]
@@ -51,6 +51,26 @@ pub struct DriftwoodWrite {
     pub key_length: usize,
     /// What to add or offer.
     pub number: i64,
+}
+
+/// What to put in one column of a row.
+#[repr(C)]
+pub struct DriftwoodColumn {
+    /// The column's name.
+    pub name: *const c_char,
+    /// Its new value.
+    pub value: DriftwoodValue,
+}
+
+/// A write that may be to a row of a table.
+#[repr(C)]
+pub struct DriftwoodRowWrite {
+    /// What to do, and to which key.
+    pub write: DriftwoodWrite,
+    /// What an insert or an update puts in the row.
+    pub columns: *const DriftwoodColumn,
+    /// How many there are.
+    pub column_count: usize,
 }
 
 /// Which rows to read. All zeros is every row.
@@ -139,15 +159,59 @@ pub unsafe extern "C" fn driftwood_write(
     count: usize,
     saved: Option<&mut MaybeUninit<u64>>,
 ) -> DriftwoodResult {
-    let copy = |&DriftwoodWrite { operation, variable, key, key_length, number }: &_| unsafe {
-        let (variable, key) = (text(variable)?.into(), values(key, key_length)?);
-        Ok(Write { operation, variable, key, number })
-    };
-    call(|| {
-        let writes = unsafe { list(writes, count) }?.iter().map(copy);
-        let writes = writes.collect::<crate::error::Result<Vec<_>>>()?;
+    call(|| unsafe {
+        let writes = list(writes, count)?.iter().map(|write| copy_write(write, Vec::new()));
+        given(device)?.write(&writes.collect::<Result<Vec<_>>>()?).map(|count| put(saved, count))
+    })
+}
+
+/// As `driftwood_write`, for writes among which are inserts or updates of rows.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn driftwood_write_rows(
+    device: Option<&Device>,
+    writes: *const DriftwoodRowWrite,
+    count: usize,
+    saved: Option<&mut MaybeUninit<u64>>,
+) -> DriftwoodResult {
+    call(|| unsafe {
+        let copy = |it: &DriftwoodRowWrite| {
+            copy_write(&it.write, copy_columns(it.columns, it.column_count)?)
+        };
+        let writes = list(writes, count)?.iter().map(copy).collect::<Result<Vec<_>>>()?;
         given(device)?.write(&writes).map(|count| put(saved, count))
     })
+}
+
+/// Puts a row in a table. `row`, unless null, is set to it, with the defaults of the columns that were left out.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn driftwood_insert_row(
+    device: Option<&Device>,
+    table: *const c_char,
+    columns: *const DriftwoodColumn,
+    column_count: usize,
+    row: Option<&mut MaybeUninit<DriftwoodRows>>,
+) -> DriftwoodResult {
+    call(|| unsafe {
+        let (table, columns) = (text(table)?, copy_columns(columns, column_count)?);
+        let inserted = given(device)?.insert_row(table, &columns)?;
+        if let Some(row) = row {
+            row.write(inserted.into());
+        }
+        Ok(())
+    })
+}
+
+unsafe fn copy_write(write: &DriftwoodWrite, columns: Vec<NamedValue>) -> Result<Write> {
+    let &DriftwoodWrite { operation, variable, key, key_length, number } = write;
+    let (variable, key) = unsafe { (text(variable)?.into(), values(key, key_length)?) };
+    Ok(Write { operation, variable, key, number, columns })
+}
+
+unsafe fn copy_columns(first: *const DriftwoodColumn, count: usize) -> Result<Vec<NamedValue>> {
+    let copy = |it: &DriftwoodColumn| unsafe {
+        Ok(NamedValue { name: text(it.name)?.into(), value: values(&it.value, 1)?.remove(0) })
+    };
+    unsafe { list(first, count) }?.iter().map(copy).collect()
 }
 
 /// The first writes after the number `after` that are not safe, one row for each operation. Its columns are

@@ -27,8 +27,8 @@ impl Tallies {
         debug_assert!(self.rung.is_empty(), "rises are passed on before anything else");
         self.calendar = calendar;
         let emptied = self.partitioned.iter().filter(|&(&id, retention)| {
-            let tally = self.tallies.get_mut(id).expect("it was declared");
-            tally.remove(|key| retention.has_closed(key, calendar))
+            let tally = self.tallies.get_mut(id);
+            tally.is_some_and(|it| it.remove(|key| retention.has_closed(key, calendar)))
         });
         emptied.map(|(&id, _)| id).collect()
     }

@@ -50,6 +50,8 @@ impl Replica {
         with_tallies: bool,
         budget_bytes: &mut u64,
     ) -> Option<Preview> {
+        // An excerpt has no rows of a device table.
+        (!app.reads_device_table(relation)).then_some(())?;
         let (cut, deciding) = (Cut::of(app, relation), deciding_columns(app, relation));
         let mut merged = BTreeMap::<_, Table<Row>>::new();
         for Excerpt { table, rows, .. } in excerpts {

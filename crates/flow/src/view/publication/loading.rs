@@ -7,6 +7,7 @@ use super::Publication;
 use crate::{
     Catalog, Key, RelationId, Value,
     inputs::tallies::{Rise, Tallies},
+    rows::versions,
 };
 
 impl Publication {
@@ -17,9 +18,10 @@ impl Publication {
     /// Loads up to about so many more rows or keys of one variable. No rise may be waiting.
     pub fn load_part(&mut self, rows_max: usize, catalog: &Catalog, tallies: &mut Tallies) {
         let Some((variable, first)) = self.unloaded.pop_first() else { return };
-        let next = match self.scans.contains_key(&variable) {
-            true => self.load_rows(variable, &first, rows_max, catalog, tallies),
-            false => self.load_keys(variable, &first, rows_max, tallies),
+        let next = match self.scans.get(&variable).map(|it| it.relation.is_device_table()) {
+            Some(true) => self.load_merged_rows(variable, first, rows_max, catalog, tallies),
+            Some(false) => self.load_rows(variable, &first, rows_max, catalog, tallies),
+            None => self.load_keys(variable, &first, rows_max, tallies),
         };
         self.unloaded.extend(next.map(|next| (variable, next)));
     }
@@ -56,6 +58,24 @@ impl Publication {
         }
         self.run(tallies);
         entries.next().map(|(key, ..)| key.clone())
+    }
+
+    fn load_merged_rows(
+        &mut self,
+        table: RelationId,
+        first: Key,
+        rows_max: usize,
+        catalog: &Catalog,
+        tallies: &mut Tallies,
+    ) -> Option<Key> {
+        let relation = self.scans[&table].relation.clone();
+        let mut rows = versions::starting_at(catalog.table(table.versions()), &relation, first);
+        for (_, shown) in rows.by_ref().take(rows_max) {
+            let scan = &self.scans[&table];
+            self.feed(scan.source, None, scan.blanked(shown), tallies);
+        }
+        self.run(tallies);
+        rows.next().map(|(key, _)| key.clone())
     }
 
     fn load_keys(

@@ -103,6 +103,7 @@ impl Inputs {
             Definition::Table(Concurrent::PickOne) => {
                 standing.filter_map(|it| it.into_iter().max()).map(|it| self.row(app, it)).collect()
             }
+            Definition::Table(Concurrent::Merge) => unreachable!("no schema here has one"),
             Definition::Tally(kind) => (self.levels.iter())
                 .filter(|((tally, _), level)| *tally == variable && kind.is_present(**level))
                 .map(|((_, key), level)| {

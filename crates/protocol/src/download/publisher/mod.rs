@@ -196,8 +196,8 @@ impl Publisher {
     /// read. That takes about as long as deriving them, which is better spent before serving.
     pub fn publish_for_devices(&mut self) {
         let app = self.replica.app().clone();
-        for (view, _) in app.relations().filter(|(id, it)| it.is_view() && app.is_for_devices(*id))
-        {
+        let views = app.relations().map(|(id, _)| app.feed_of(id));
+        for view in views.filter(|&id| app[id].is_view() && app.is_for_devices(id)) {
             _ = if app.is_sliced(view) { self.publish_slices(view) } else { self.publish(view) };
         }
     }
@@ -228,7 +228,8 @@ impl Publisher {
     pub fn upgrade(&mut self, app: Arc<App>, vocabulary: &App) {
         self.step();
         let old = self.replica.app().clone();
-        let ids = old.relations().map(|(id, _)| id);
+        let feeds = old.device_tables().map(|table| old.feed_of(table));
+        let ids = old.relations().map(|(id, _)| id).chain(feeds);
         let changed = Vec::from_iter(ids.filter(|&id| !app.sends_alike(&old, id)));
         changed.iter().for_each(|&id| self.replica.unpublish(id));
         let dropped = self.feeds.extract_if(.., |id, _| changed.contains(id));

@@ -326,9 +326,10 @@ impl Subscriptions {
         self.each.values_mut().filter(|it| it.has_staged()).for_each(|it| it.start_over(disk));
     }
 
-    /// Takes a snapshot of each relation that has changed since its last. Says whether any has.
-    pub fn compact(&mut self, disk: &mut dyn Storage) -> bool {
-        self.each.values_mut().fold(false, |any, it| it.compact(disk, &self.holder) | any)
+    /// Takes a snapshot of each `chosen` relation that has changed since its last. Says whether any has.
+    pub fn compact(&mut self, disk: &mut dyn Storage, chosen: impl Fn(RelationId) -> bool) -> bool {
+        let chosen = self.each.iter_mut().filter(|it| chosen(*it.0));
+        chosen.fold(false, |any, (_, it)| it.compact(disk, &self.holder) | any)
     }
 
     /// Whether `relation` is held.

@@ -447,7 +447,8 @@ impl Subscription {
         edits: &DotSet,
         mut digests: BTreeSet<Digest>,
     ) {
-        if !digests.is_empty() {
+        // A version of a row gives way only to a later one, which this device cannot be given here.
+        if !digests.is_empty() && self.held.table_fed_by(self.archive.relation()).is_none() {
             let (shown, relation) = (self.shown_frontier().clone(), self.archive.relation());
             let withdrawn = self.withdrawn.get_or_insert_default();
             withdrawn.shown = shown.joined(edits);

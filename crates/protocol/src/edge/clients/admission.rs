@@ -11,6 +11,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use driftwood_flow::{App, Limits, RelationId};
 
+use super::rows;
 use crate::{
     Caller, Mark, Refusal, Run, SavedUnder, Update, Updates, Upload, VersionId, WireError,
     WriterId,
@@ -168,6 +169,10 @@ fn check(caller: &Caller, app: &App, updates: &Updates) -> Result<(), Refusal> {
         return Err(Refusal::BehindVersion);
     }
     updates.check(app, &caller.role)?;
+    let mut of_rows = groups.iter().filter(|group| app[group.tally].is_device_table());
+    if of_rows.any(|group| group.cells().any(|cell| !rows::is_known(&cell, app))) {
+        return Err(Refusal::BehindVersion);
+    }
     let is_confined = |group: &&Group| {
         verdicts(caller, app, group).is_some_and(|mut verdicts| verdicts.any(|passes| !passes))
     };
@@ -192,6 +197,10 @@ fn allows(
             Some(verdicts) => is_allowed.extend(verdicts),
             None => is_allowed.resize(is_allowed.len() + group.len(), is_granted),
         }
+    }
+    if app.has_device_tables() {
+        let cells = updates.cells().iter().zip(&mut is_allowed);
+        cells.for_each(|(cell, is_allowed)| *is_allowed &= rows::is_known(&cell, app));
     }
     let mut passes = Vec::with_capacity(updates.len());
     updates.each(0..updates.len(), |cell, _| passes.push(is_allowed[cell]));

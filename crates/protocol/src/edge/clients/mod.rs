@@ -12,6 +12,7 @@ mod growth;
 mod lookup;
 mod pace;
 pub(super) mod reach;
+pub(super) mod rows;
 mod sync;
 mod tied;
 mod unjudged;

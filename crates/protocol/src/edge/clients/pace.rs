@@ -15,12 +15,13 @@ use driftwood_flow::{App, Limits, RelationId, TallyKind};
 use super::{
     debts::{Account, AccountId, Debts},
     growth,
+    rows::RowUsage,
 };
 use crate::{
     Caller, Millis, Refusal, Updates,
     batch::Batch,
     cell::Keys,
-    edge::{Io, State, tree::Tree},
+    edge::{Io, State},
     wire,
 };
 
@@ -40,6 +41,8 @@ const BATCH_BYTES_PER_MS: usize = 64;
 const SIFTED_UPDATES_PER_MS: usize = 10;
 /// As growth, keys that are not integers also cost 1 ms for this many bytes, which all edges hold.
 const KEY_BYTES_PER_MS: usize = 16;
+/// A write to a row costs 1 ms for this many bytes of that row, which goes to every edge again.
+const REWRITTEN_BYTES_PER_MS: usize = 1024;
 
 /// A key's length in a set may exceed the one that this edge knows by one or two of these steps. An
 /// honest device adds one for each write to a length that some edge had. A length of `u64::MAX` could
@@ -172,7 +175,7 @@ impl Price {
             (u128::from(used) * u128::from(ALLOWANCE_MS)).div_ceil(limit.max(1).into()) as Millis
         };
         let (mut dearest, size_ms) = (None, (bytes / BATCH_BYTES_PER_MS) as Millis);
-        for (tally, used) in usage(vocabulary, updates, counted, &state.tree)? {
+        for (tally, used) in usage(vocabulary, updates, counted, state)? {
             // A limit that has been lowered no longer refuses a batch, but it does set its price.
             let limits_of =
                 |role: &&str| app.may_write(role, tally).or(vocabulary.may_write(role, tally));
@@ -182,6 +185,8 @@ impl Price {
             let price: &mut Self =
                 dearest.get_or_insert(Self { now_ms: size_ms, ..Self::default() });
             price.now_ms = price.now_ms.max(share_ms(used.amount, limits.amount)).max(keys_ms);
+            price.now_ms =
+                price.now_ms.max((used.rewritten_bytes / REWRITTEN_BYTES_PER_MS) as Millis);
             let bytes_ms = (used.key_bytes / KEY_BYTES_PER_MS) as Millis;
             price.growth_ms = price.growth_ms.max(keys_ms).max(bytes_ms);
         }
@@ -227,13 +232,14 @@ struct Usage {
     /// The keys that are new to this edge, and the size of those that are not integers.
     keys: u64,
     key_bytes: usize,
+    rewritten_bytes: usize,
 }
 
 fn usage(
     app: &App,
     updates: &Updates,
     counted: usize,
-    tree: &Tree,
+    State { tree, edits, .. }: &State,
 ) -> Result<BTreeMap<RelationId, Usage>, Refusal> {
     let (groups, range) = (updates.cells().groups(), counted..updates.len());
     let kinds: Option<Vec<_>> = groups.iter().map(|group| group.kind(app)).collect();
@@ -259,6 +265,12 @@ fn usage(
     {
         let used = usage.entry(group.tally).or_default();
         used.amount = used.amount.saturating_add(spent);
+        if app[group.tally].is_device_table() {
+            let rows = RowUsage::of(group, edits)?;
+            used.keys += rows.new_keys;
+            used.key_bytes += rows.added_bytes;
+            used.rewritten_bytes += rows.rewritten_bytes;
+        }
         if !tree.cells.is_live(group.tally) {
             continue;
         }

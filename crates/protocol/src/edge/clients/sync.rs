@@ -15,6 +15,7 @@ use super::{
     delivery::{Delivery, Reflection, Visibility},
     lookup::Lookup,
     pace::{Pace, Price, excess_ms},
+    rows::TakenRows,
     tied,
 };
 use crate::{
@@ -35,6 +36,8 @@ pub(super) struct OpenSync {
     /// How many uploads are [held](super::unjudged) in place of those.
     held: usize,
     declined: Vec<Declined>,
+    /// Each with the place of its upload.
+    rows: Vec<(usize, TakenRows)>,
     pub lookups: Vec<Lookup>,
     account: AccountId,
     downloads: Vec<download::Request>,
@@ -110,7 +113,7 @@ impl OpenSync {
         for it in admitted.drain(..held) {
             state.unjudged.hold(&it, &rights, &state.amendments.charter, io);
         }
-        let batches = Vec::from_iter(admitted.into_iter().map(|it| (it.batch, it.updates)));
+        let mut batches = Vec::from_iter(admitted.into_iter().map(|it| (it.batch, it.updates)));
         let check = request.check.zip(claimed).map(|(check, claimed)| {
             OpenCheck::start(*check, &claimed, caller, pace.debts, state, io)
         });
@@ -143,6 +146,10 @@ impl OpenSync {
         let notes = withdrawals.map(|it| (Ledgers::note_up_to(it.0.id), Updates::default()));
         let notes = Vec::from_iter(notes);
         let note_count = notes.len();
+        let take_rows = |(place, (batch, updates)): (_, &mut (_, _))| {
+            Some((place, TakenRows::take(batch, updates, state, io)?))
+        };
+        let rows = batches.iter_mut().enumerate().filter_map(take_rows).collect();
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, state, io);
         let mut deliveries = Vec::from_iter(notes.into_iter().chain(batches).map(start));
         deliveries.rotate_left(note_count);
@@ -151,6 +158,7 @@ impl OpenSync {
             prices,
             held,
             declined,
+            rows,
             lookups,
             account: AccountId::of(caller, Account::Writes),
             downloads: request.downloads,
@@ -160,7 +168,7 @@ impl OpenSync {
             answer: Bytes::new(),
             check,
             role: caller.role.clone(),
-            claims: caller.claims.clone(),
+            claims: caller.claims.in_role(&caller.role),
             version: request.version,
             patient_until: io.now + DETOUR_MS,
         };
@@ -187,9 +195,14 @@ impl OpenSync {
             return false;
         }
         let is_hopeless = |it: &Delivery| hears_no_member && it.awaits_only_confirmation();
+        let has_rows = |(place, rows): &(usize, TakenRows)| {
+            rows.are_published(&state.edits)
+                || self.deliveries[*place].is_unanswered(&state.ledgers)
+        };
         self.deliveries
             .iter()
             .all(|delivery| delivery.is_published(&state.ledgers) || is_hopeless(delivery))
+            && (hears_no_member || self.rows.iter().all(has_rows))
             && !self.lookups.iter().any(Lookup::is_waiting)
             && self.check.as_ref().is_none_or(OpenCheck::is_ready)
             && (self.patient_until <= now || self.coverage(state) != Coverage::Lacking)
@@ -371,6 +384,7 @@ impl OpenSync {
         };
         let pieces = downloads.map(answer).collect();
         reply.lacks_own_updates |= has_lists && self.has_uncounted_news(state, io);
+        reply.lacks_own_updates |= self.rows.iter().any(|it| !it.1.are_published(&state.edits));
         reply.encode(pieces)
     }
 

@@ -6,13 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftwood_flow::{Catalog, Edit, Key, RelationId, TallyKind, TallyOp};
+use driftwood_flow::{Catalog, Edit, Key, Limits, RelationId, TallyKind, TallyOp};
 use driftwood_lattice::{Dot, DotSet, Lane, Lattice, Level};
 
 use super::{
     delivery::{Delivery, Reflection},
     pace::{Pace, Price},
     reach,
+    rows::WrittenRows,
     tied::{Tied, Unshown, is_overlaid},
 };
 use crate::{
@@ -140,7 +141,8 @@ pub(super) fn stamp(
     }
     if commit == Commit::PerhapsLater {
         let written = edits.iter().map(Edit::table).chain(updates.iter().map(|it| it.cell.tally));
-        let digest = |id| state.edits.latest.app()[id].declaration_digest();
+        let app = state.edits.latest.app();
+        let digest = |id| app[app.table_stored_as(id).unwrap_or(id)].declaration_digest();
         stamp.declarations = BTreeSet::from_iter(written).into_iter().map(digest).collect();
         stamp.origin.files = state.edits.unsettled.encrypt_files(
             &DotSet::new(),
@@ -213,6 +215,7 @@ fn sort(
 ) -> Result<(Vec<Edit>, Vec<Update>), Refusal> {
     let app = state.edits.latest.app();
     let (mut edits, mut updates, mut checks) = (Vec::new(), Vec::new(), BTreeMap::new());
+    let mut rows = WrittenRows::default();
     for write in writes {
         let variable = match &write {
             Write::Table(edit) => edit.table(),
@@ -248,12 +251,21 @@ fn sort(
             return Err(Refusal::CatchingUp);
         }
         match write {
+            Write::Table(edit) if relation.is_device_table() => {
+                // Only the export, the limits and the pace need it in a batch.
+                let is_free = app.may_write_tables(&caller.role)
+                    || app.may_write(&caller.role, variable) == Some(Limits::NONE);
+                updates.extend(
+                    rows.write(&edit, state)?.filter(|_| relation.is_exported() || !is_free),
+                );
+            }
             Write::Table(edit) => edits.push(edit),
             Write::Tally(tally, key, op) => {
                 updates.push(update(caller, tally, key, op, levels, state)?)
             }
         }
     }
+    edits.extend(rows.versions(state));
     // No read will ever show the others, so no read token may wait for them.
     levels.retain(|cell, _| state.tree.cells.is_live(cell.tally));
     Ok((edits, updates))

@@ -199,6 +199,11 @@ impl EditLog {
         self.checkpoint_at_bytes = self.bytes + self.least_bytes + checkpoint_bytes / 2;
     }
 
+    /// The entries up to `position`, but those that are `lone`.
+    pub fn shared_through(&self, position: u64, lone: &BTreeSet<u64>) -> Vec<u64> {
+        self.entries.range(..=position).map(|it| *it.0).filter(|it| !lone.contains(it)).collect()
+    }
+
     /// Drops an entry whose edit is stored elsewhere.
     pub fn remove(&mut self, position: u64, disk: &mut dyn Storage) {
         if let Some((bytes, runs)) = self.entries.remove(&position) {

@@ -22,6 +22,7 @@ mod order;
 mod pages;
 mod permits;
 mod removals;
+mod rows;
 mod snapshots;
 mod transfer;
 mod unsettled;
@@ -46,6 +47,7 @@ pub(super) use order::rests_on_overlay;
 use pages::{PAGE_BYTES, Section};
 pub(super) use permits::{Enclosure, Permit};
 use removals::Removals;
+use rows::RowEdits;
 pub(super) use snapshots::{MergedTables, are_stored_edits_of, batches_of_edits};
 pub use snapshots::{SnapshotEdits, stored_edits};
 use transfer::Transfer;
@@ -86,6 +88,7 @@ pub(super) struct Edits {
     /// Those of them that follow what only an overlay shows.
     pub after_bounds: Followers,
     removals: Removals,
+    rows: RowEdits,
     pub news: News,
     pub unsettled: Unsettled,
     digest: Option<u64>,
@@ -152,6 +155,7 @@ impl Edits {
             after_counts: Followers::open(b"edits after counts", disk)?,
             after_bounds: Followers::open(b"edits after bounds", disk)?,
             removals,
+            rows: RowEdits::new(run),
             news: News::default(),
             unsettled,
             digest: None,

@@ -103,6 +103,12 @@ impl Enclosure {
         DotSet::join_all(self.edits.iter().map(|it| &it.dots))
     }
 
+    /// Whether its edits are only the rows of devices' writes without adds. Each of those has an empty permit.
+    pub fn has_only_rows(&self) -> bool {
+        let has_adds = |it: &EnclosedEdit| !matches!(split_adds(&it.bytes), Ok((None, _)));
+        !self.permits.is_empty() && !self.edits.iter().any(has_adds)
+    }
+
     pub fn ties(&self) -> DotSet {
         DotSet::join_all(self.permits.iter().map(|it| &it.ties))
     }

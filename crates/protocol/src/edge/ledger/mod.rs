@@ -116,6 +116,8 @@ pub(super) struct Ledgers {
     arrivals: Arrivals,
     /// How many batches had come when the present SQL files did. Zero once all of those have left.
     arrivals_before_files: u64,
+    /// Devices' batches with rows, of which it has just counted twins under these stamps.
+    pub late_twins: Vec<(Batch, Updates, crate::ranges::Runs)>,
 }
 
 /// What other edges have just said about batches, for the clients that wait on them.
@@ -153,6 +155,7 @@ impl Ledgers {
             seals: Self::decode_seals(&charter.seals, &BTreeMap::new(), &mut tree.cells),
             overlaid: Self::load_overlaid(io.disk)?,
             arrivals_before_files: u64::MAX,
+            late_twins: Vec::new(),
             ..Self::default()
         };
         for ledger in layout.ledgers_of(me) {

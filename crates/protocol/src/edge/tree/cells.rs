@@ -101,7 +101,8 @@ impl Cells {
 
     /// Whether updates to `tally` are counted in the edges' totals. If not, its keys take no room.
     pub fn is_live(&self, tally: RelationId) -> bool {
-        !self.has_exports || self.app.get(tally).is_none_or(Relation::is_live)
+        !self.has_exports && !self.app.has_device_tables()
+            || self.app.get(tally).is_none_or(|it| it.is_live() && !it.is_device_table())
     }
 
     /// Cells that have slots stay until [`Self::free_closed`].

@@ -5,14 +5,15 @@ use driftwood_flow::Combine;
 
 use super::pending_log::PendingLog;
 use crate::{
-    EdgeId, LedgerId, Storage,
-    batch::BatchId,
+    EdgeId, LedgerId, Storage, Updates,
+    batch::{Batch, BatchId},
     edge::{
         Io,
         ledger::{Ledgers, Offered},
         links::Session,
         tree::{Slot, Tree},
     },
+    ranges::Runs,
 };
 
 impl Ledgers {
@@ -33,6 +34,23 @@ impl Ledgers {
 
     pub fn enclosed_in(id: BatchId, disk: &mut dyn Storage) -> Option<Bytes> {
         PendingLog::load(id, disk).map(|batch| batch.edits)
+    }
+
+    /// The stamps whose writes its book will count of `batch`, if it may have counted others under the rest.
+    pub fn partly_admitted(&self, batch: &Batch, updates: &Updates) -> Option<Runs> {
+        let (id, book) = (batch.id, self.books.get(&batch.id.ledger)?);
+        let all = Runs::from(id.run());
+        let mut admitted = book.lacking(id.writer, &all);
+        if let Some(held) = self.pending.get(id) {
+            admitted = admitted.with(&held.admitted);
+        }
+        // A retry goes on from the mark, whose hash then vouches for its start.
+        let is_retry = admitted.contains(id.last) && !book.contradicts(batch, updates);
+        (admitted != all && !is_retry).then_some(admitted)
+    }
+
+    pub fn load_waiting(id: BatchId, disk: &mut dyn Storage) -> Option<(Batch, Updates)> {
+        PendingLog::load_updates(id, disk)
     }
 
     /// Whether this edge keeps `ledger`, and its totals rise by what it counts there.

@@ -221,6 +221,9 @@ impl Ledgers {
             && book.count(&batch, &updates, &mut self.pending, tree, io.disk)
         {
             io.note("twins_counted");
+            if !batch.edits.is_empty() {
+                self.late_twins.push((batch, updates, runs));
+            }
             self.expose_kept(io);
             // One hash cannot tell each clone which of its writes count.
             self.note_skipped(id, id.last, tree, io);

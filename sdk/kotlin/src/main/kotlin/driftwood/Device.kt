@@ -60,6 +60,17 @@ class Device private constructor(private val native: NativeDevice) : AutoCloseab
     /** Offers a number to a maximum or a minimum. */
     suspend fun offer(variable: String, key: Any, number: Long) = write(listOf(Write.offer(variable, key, number)))
 
+    /** Puts a row in a table. Returns it, with the defaults of the columns that were left out. */
+    suspend fun insertRow(table: String, columns: Map<String, Any?>): Row =
+        withContext(NonCancellable) { onDisk { insertRow(table, toColumns(columns)).toRows().single() } }
+
+    /** Changes some columns of a row that this device holds. */
+    suspend fun updateRow(table: String, key: Any, columns: Map<String, Any?>) =
+        write(listOf(Write.updateRow(table, key, columns)))
+
+    /** Removes a row, if this device holds it. */
+    suspend fun deleteRow(table: String, key: Any) = write(listOf(Write.deleteRow(table, key)))
+
     /** The first writes after the number [after] that are not safe, one row for each operation. */
     suspend fun undelivered(after: Long = 0): List<Row> = onDisk { undelivered(after.toULong()).toRows() }
 

@@ -50,8 +50,14 @@ class Row internal constructor(val columns: List<String>, internal val values: L
 data class Change(val isReset: Boolean, val removed: List<Row>, val added: List<Row>)
 
 /** One of several writes for [Device.write]. */
-class Write private constructor(operation: NativeOperation, variable: String, key: Any, number: Long = 1) {
-    internal val native = NativeWrite(operation, variable, toKey(key), number)
+class Write private constructor(
+    operation: NativeOperation,
+    variable: String,
+    key: Any,
+    number: Long = 1,
+    columns: Map<String, Any?> = emptyMap(),
+) {
+    internal val native = NativeWrite(operation, variable, toKey(key), number, toColumns(columns))
 
     companion object {
         fun add(variable: String, key: Any, amount: Long = 1) = Write(NativeOperation.ADD, variable, key, amount)
@@ -61,10 +67,21 @@ class Write private constructor(operation: NativeOperation, variable: String, ke
         fun remove(variable: String, key: Any) = Write(NativeOperation.REMOVE, variable, key)
 
         fun offer(variable: String, key: Any, number: Long) = Write(NativeOperation.OFFER, variable, key, number)
+
+        fun insertRow(table: String, columns: Map<String, Any?>) =
+            Write(NativeOperation.INSERT_ROW, table, emptyList<Any>(), columns = columns)
+
+        fun updateRow(table: String, key: Any, columns: Map<String, Any?>) =
+            Write(NativeOperation.UPDATE_ROW, table, key, columns = columns)
+
+        fun deleteRow(table: String, key: Any) = Write(NativeOperation.DELETE_ROW, table, key)
     }
 }
 
 internal fun toKey(key: Any): List<NativeValue> = (key as? List<*> ?: listOf(key)).map(::toNative)
+
+internal fun toColumns(columns: Map<String, Any?>) =
+    columns.map { (name, value) -> NativeNamedValue(name, value?.let(::toNative) ?: NativeValue.Null) }
 
 internal fun NativeRows.toRows() = values.map { Row(columns, it) }
 
@@ -97,5 +114,5 @@ private fun toNative(value: Any?): NativeValue =
         is UUID -> NativeValue.Uuid(ByteBuffer.allocate(16).putLong(value.mostSignificantBits).putLong(value.leastSignificantBits).array())
         is LocalDate -> NativeValue.Date(value.toEpochDay())
         is Instant -> NativeValue.Timestamp(Math.multiplyExact(value.epochSecond, 1_000_000L) + Math.rint(value.nano / 1000.0).toLong())
-        else -> throw IllegalArgumentException("$value cannot be part of a key")
+        else -> throw IllegalArgumentException("$value cannot be the value of a column")
     }

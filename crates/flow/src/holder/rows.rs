@@ -1,0 +1,120 @@
+//! The device tables of a holder: each row is the join of the versions in its feed, and of its own writes.
+
+use std::collections::BTreeSet;
+
+use driftwood_lattice::Lattice;
+
+use super::Holder;
+use crate::{
+    Definition, Key, Plan, RelationId, Row, RowWrite,
+    graph::{Batch, Sign},
+    rows::{State, versions},
+};
+
+impl Holder {
+    /// What edges have sent of one key of a device table.
+    pub fn sent_row(&self, table: RelationId, key: &Key) -> State {
+        let feed = self.held.get(&table.feed()).and_then(|it| it.read(table.feed()));
+        versions::join(&Vec::from_iter(feed.iter().flat_map(|all| all.with_prefix(key))))
+    }
+
+    /// The same, with the holder's own writes.
+    pub fn row_state(&self, table: RelationId, key: &Key) -> State {
+        let mut state = self.sent_row(table, key);
+        self.own_rows.get(&(table, key.clone())).inspect(|own| _ = state.merge(own));
+        state
+    }
+
+    /// Those writes alone.
+    pub fn own_row(&self, table: RelationId, key: &Key) -> State {
+        self.own_rows.get(&(table, key.clone())).cloned().unwrap_or_default()
+    }
+
+    /// Has one key show these writes of the holder's own, in place of any that it did.
+    pub fn set_own_row(&mut self, RowWrite { table, key, state }: RowWrite) {
+        match state == State::default() {
+            true => self.own_rows.remove(&(table, key.clone())),
+            false => self.own_rows.insert((table, key.clone()), state),
+        };
+        if self.held.contains_key(&table) {
+            self.show_rows(table, [key]);
+        }
+    }
+
+    /// Passes on `changes` of the feed of `table`.
+    pub(super) fn follow_feed(&mut self, table: RelationId, changes: &Batch<Row>) {
+        let keys = BTreeSet::from_iter(changes.iter().map(|(row, _)| key_of_version(row)));
+        self.show_rows(table, keys);
+    }
+
+    /// Follows up on `relation` having been given an empty state.
+    pub(super) fn follow_holding(&mut self, relation: RelationId) {
+        if let Some(table) = self.app.table_fed_by(relation) {
+            self.hold_as(table, &self.app.clone());
+        } else if self.app[relation].is_device_table() {
+            let feed = self.held.get(&relation.feed()).and_then(|it| it.read(relation.feed()));
+            let sent = feed.iter().flat_map(|all| all.iter()).map(|row| key_of_version(&row));
+            let own = self.own_rows.keys().filter(|it| it.0 == relation).map(|it| it.1.clone());
+            self.show_rows(relation, BTreeSet::from_iter(sent.chain(own)));
+        }
+    }
+
+    fn show_rows(&mut self, table: RelationId, keys: impl IntoIterator<Item = Key>) {
+        let (shown, mut changes) = (self.held[&table].read(table), Batch::default());
+        for key in keys {
+            let before = shown.as_ref().and_then(|all| all.with_prefix(&key).next());
+            let after = self.app[table].row_in(&key, &self.row_state(table, &key));
+            changes.replace(before, after.filter(|_| !self.has_closed(table, &key)));
+        }
+        self.change(table, |held, tallies, listener| {
+            for (row, sign) in changes.iter() {
+                if held.view.feed(0, row, sign) {
+                    held.view.run(tallies, &[], listener);
+                }
+            }
+            held.view.run(tallies, &[], listener);
+        });
+    }
+
+    /// Whether it can compute a view with this plan from its variables, if it holds them.
+    pub(super) fn can_compute(&self, view: RelationId, plan: &Plan) -> bool {
+        fn has_subquery(plan: &Plan) -> bool {
+            !plan.subqueries().is_empty() || plan.inputs().into_iter().any(|it| has_subquery(it))
+        }
+        !self.app.reads_claims(view) || self.app.reads_device_table(view) && !has_subquery(plan)
+    }
+
+    /// Whether to compute a view even though it is held: that gives the same rows, and own writes too.
+    pub(super) fn prefers_to_compute(&self, view: RelationId) -> bool {
+        let is_as_planned = |id| !self.awaited.contains(&id) && !self.foreign.contains(&id);
+        self.app.reads_device_table(view)
+            && !self.foreign.contains(&view)
+            && self.app.variables_of(view).into_iter().all(|it| is_as_planned(self.app.feed_of(it)))
+            && self.app.is_within_policies(self.claims.role(), view)
+    }
+
+    /// Decides again which views of device tables to compute, and for which claims.
+    pub(super) fn review_computed_rows(&mut self) {
+        let is_view = |id: RelationId| matches!(self.app[id].definition, Definition::View(_));
+        let all = self.app.relations().map(|(id, _)| id);
+        let views =
+            Vec::from_iter(all.filter(|&id| is_view(id) && self.app.reads_device_table(id)));
+        if views.is_empty() {
+            return;
+        }
+        self.pass_on_rises();
+        for view in views {
+            if self.computed_view(view).is_some() {
+                self.tell_watchers(view, Sign::Removed);
+                self.computed.iter_mut().for_each(|views| views.forget(view));
+                self.tell_watchers(view, Sign::Added);
+            }
+        }
+        self.computed.retain(|views| views.views().next().is_some());
+        self.compute_more_views();
+    }
+}
+
+fn key_of_version(version: &Row) -> Key {
+    Key::new(version[..version.len() - 1].iter().cloned())
+}

@@ -1,0 +1,93 @@
+//! The rows of a device table, from the versions that a replica has of each.
+//!
+//! A key has several versions only if edges have taken writes to it apart, and until one of them rewrites it.
+
+use driftwood_lattice::{
+    Dot, Lattice,
+    table::{Incarnation, Table, Transition},
+};
+
+use super::{State, write::decode_state};
+use crate::{Catalog, Derivation, Key, Relation, RelationId, Row, Support, Value};
+
+/// The join of some versions, each of which ends with its state.
+pub(crate) fn join<'a>(versions: impl IntoIterator<Item = &'a Row>) -> State {
+    let mut states = versions.into_iter().filter_map(|row| decode_state(row.last()?));
+    let mut all = states.next().unwrap_or_default();
+    states.for_each(|state| _ = all.merge(&state));
+    all
+}
+
+/// The versions of one key, joined.
+pub(crate) struct Joined {
+    state: State,
+    support: Support,
+}
+
+impl Joined {
+    fn of(versions: &[(Dot, &Incarnation<Row>)]) -> Self {
+        let support = versions.iter().map(|&(presence, _)| presence).collect();
+        Self { state: join(versions.iter().map(|(_, it)| it.row())), support }
+    }
+
+    /// The row that it shows under one file's `table`, resting on all its versions.
+    pub fn derive(&self, table: &Relation, key: &Key) -> Option<Derivation> {
+        Some(Derivation { row: table.row_in(key, &self.state)?, support: self.support.clone() })
+    }
+}
+
+/// Each key from `first` on, with its row if it shows one.
+pub(crate) fn starting_at<'a>(
+    versions: &'a Table<Row>,
+    table: &'a Relation,
+    first: Key,
+) -> impl Iterator<Item = (&'a Key, Option<Derivation>)> {
+    let (mut entries, mut of_key) = (versions.entries_from(first).peekable(), Vec::new());
+    std::iter::from_fn(move || {
+        let &(key, ..) = entries.peek()?;
+        of_key.clear();
+        while let Some((_, presence, version)) = entries.next_if(|next| next.0 == key) {
+            of_key.push((presence, version));
+        }
+        Some((key, Joined::of(&of_key).derive(table, key)))
+    })
+}
+
+/// What the coming or going of one version does to its key's row.
+pub(crate) struct RowChange {
+    pub key: Key,
+    pub before: Joined,
+    pub after: Joined,
+    /// Whether the key is left with several versions.
+    pub is_contested: bool,
+}
+
+impl RowChange {
+    pub fn of(transition: &Transition<Row>, table: &Relation) -> Option<Self> {
+        let &Transition { table: versions, presence, before, after } = transition;
+        let changed = before.or(after)?.row();
+        let rivals = Vec::from_iter(versions.rivals(presence, changed));
+        let with = |own: Option<_>| {
+            Joined::of(&[&rivals[..], own.map(|it| (presence, it)).as_slice()].concat())
+        };
+        Some(Self {
+            key: Key::new(changed[..table.key_len].iter().cloned()),
+            before: with(before),
+            after: with(after),
+            is_contested: rivals.len() + usize::from(after.is_some()) > 1,
+        })
+    }
+}
+
+impl Catalog {
+    /// All that it knows of one key of a device table.
+    pub fn row_state(&self, table: RelationId, key: &Key) -> State {
+        join(self.table(table.versions()).get(key).map(|(_, version)| version.row()))
+    }
+
+    /// What the versions of that key take.
+    pub fn row_bytes(&self, table: RelationId, key: &Key) -> usize {
+        let versions = self.table(table.versions()).get(key);
+        versions.flat_map(|(_, it)| it.row().iter()).filter_map(Value::text_bytes).sum::<u64>() as _
+    }
+}

@@ -1,0 +1,264 @@
+//! The device's writes to rows.
+//!
+//! Each goes to the outbox as an update. It is also kept here, and shown on top of what edges have sent,
+//! until they have sent a state that covers it. So a row never goes back while its write is on its way.
+//!
+//! Invariant: an insert leaves only once it has shown in a download, or is refused, or is kept as *overruled*.
+//! Cost: a record for each write that no download has reflected yet, and for each row of a local table.
+
+use std::collections::BTreeMap;
+
+use driftwood_flow::{Edit, Holder, Key, RelationId, Row, RowWrite, Value};
+use driftwood_lattice::{Lattice, RowState};
+
+use super::{Device, DeviceError, Stage, WriteId, grants::Grant};
+use crate::{OpenError, Storage, storage::Space, stored};
+
+const UNREFLECTED: &[u8] = b"own rows";
+const OVERRULED: &[u8] = b"overruled rows";
+const LOCAL: &[u8] = b"rows of local tables";
+
+#[derive(Default)]
+pub(super) struct OwnRows {
+    /// Each key's writes, oldest first.
+    unreflected: BTreeMap<(RelationId, Key), Vec<OwnWrite>>,
+    pub overruled_count: u64,
+}
+
+struct OwnWrite {
+    /// That of its call.
+    id: WriteId,
+    /// Its place in that call.
+    place: u32,
+    state: RowState<Value>,
+}
+
+impl OwnWrite {
+    fn disk_key(&self, prefix: &[u8]) -> Vec<u8> {
+        Space::Device.key(&[prefix, &self.id.0.to_be_bytes(), &self.place.to_be_bytes()])
+    }
+
+    fn save(&self, prefix: &[u8], table: RelationId, key: &Key, disk: &mut dyn Storage) {
+        let write = RowWrite { table, key: key.clone(), state: self.state.clone() };
+        disk.put(&self.disk_key(prefix), &encode(&write));
+    }
+
+    fn load_all(
+        prefix: &[u8],
+        disk: &mut dyn Storage,
+    ) -> Result<Vec<(RelationId, Key, Self)>, OpenError> {
+        let (prefix, mut all) = (Space::Device.key(&[prefix]), Vec::new());
+        stored::load_each(&prefix, "own row", disk, |name, record| {
+            let (id, place) = name.last_chunk::<12>()?.split_first_chunk()?;
+            let (id, place) = (u64::from_be_bytes(*id), u32::from_be_bytes(*place.first_chunk()?));
+            let RowWrite { table, key, state } = decode(record)?;
+            all.push((table, key, Self { id: WriteId(id), place, state }));
+            Some(())
+        })?;
+        Ok(all)
+    }
+
+    fn is_insert(&self) -> bool {
+        self.state.is_present()
+    }
+}
+
+impl OwnRows {
+    /// Reads them, and has a new `holder` show them.
+    pub fn load(disk: &mut dyn Storage, holder: &mut Holder) -> Result<Self, OpenError> {
+        let mut rows = Self::default();
+        for (table, key, write) in OwnWrite::load_all(UNREFLECTED, disk)? {
+            rows.unreflected.entry((table, key)).or_default().push(write);
+        }
+        rows.unreflected.iter().for_each(|(place, writes)| show(holder, place, writes));
+        rows.overruled_count = OwnWrite::load_all(OVERRULED, disk)?.len() as u64;
+        load_local(disk, holder).map(|()| rows)
+    }
+}
+
+/// Has `holder` show the rows of local tables, and erases those of the days that it has closed.
+pub(super) fn load_local(disk: &mut dyn Storage, holder: &mut Holder) -> Result<(), OpenError> {
+    let mut rows = Vec::new();
+    stored::load_each(&Space::Device.key(&[LOCAL]), "local row", disk, |_, record| {
+        decode(record).map(|row| rows.push(row))
+    })?;
+    rows.into_iter().for_each(|row| match holder.has_closed(row.table, &row.key) {
+        true => save_local(disk, holder, RowWrite { state: RowState::default(), ..row }),
+        false => holder.set_own_row(row),
+    });
+    Ok(())
+}
+
+/// Nothing merges with a local row, so one that is deleted leaves nothing behind.
+fn save_local(disk: &mut dyn Storage, holder: &mut Holder, mut row: RowWrite) {
+    let name = Space::Device.key(&[LOCAL, &stored::encode(&(row.table, &row.key))]);
+    if row.state.is_present() {
+        disk.put(&name, &encode(&row));
+    } else {
+        disk.delete(&name);
+        row.state = RowState::default();
+    }
+    holder.set_own_row(row);
+}
+
+fn show(holder: &mut Holder, (table, key): &(RelationId, Key), writes: &[OwnWrite]) {
+    let state = RowState::join_all(writes.iter().map(|it| &it.state));
+    holder.set_own_row(RowWrite { table: *table, key: key.clone(), state });
+}
+
+fn encode(write: &RowWrite) -> bytes::Bytes {
+    stored::encode(&(write.table, write.encode()))
+}
+
+fn decode(record: &[u8]) -> Option<RowWrite> {
+    let (table, encoded): (_, Row) = stored::decode(record).ok()?;
+    RowWrite::decode(table, &encoded)
+}
+
+impl Device {
+    /// The writes that carry out `edits`, each seeing those before it. Adds the `grants` of their tables.
+    pub(super) fn draft_rows(
+        &self,
+        edits: &[Edit],
+        clock_ms: u64,
+        grants: &mut BTreeMap<RelationId, Vec<Grant>>,
+    ) -> Result<Vec<RowWrite>, DeviceError> {
+        let (mut known, mut writes) = (BTreeMap::new(), Vec::new());
+        for edit in edits {
+            let (id, table) = (edit.table(), &self.app[edit.table()]);
+            let name = || table.name.clone();
+            if !table.is_device_table() {
+                return Err(DeviceError::NotForDevices(name()));
+            }
+            let grants = grants.entry(id).or_insert_with(|| self.grants(id));
+            let key = edit.key(table)?;
+            if grants.is_empty() {
+                return Err(DeviceError::MayNotWrite(name()));
+            } else if grants.iter().all(|it| it.limits_for(&key).is_none()) {
+                return Err(DeviceError::AgainstPolicy(name()));
+            } else if table.is_local() && self.holder().has_closed(id, &key) {
+                return Err(DeviceError::DayClosed(name()));
+            }
+            let known =
+                known.entry((id, key)).or_insert_with_key(|it| self.holder().row_state(id, &it.1));
+            if let Some(write) = RowWrite::of_edit(table, edit, known, clock_ms)? {
+                known.merge(&write.state);
+                writes.push(write);
+            }
+        }
+        Ok(writes)
+    }
+
+    /// Shows the `writes` of the call that has just been saved. A device holds each table that it writes.
+    pub(super) fn keep_rows(&mut self, disk: &mut dyn Storage, writes: Vec<RowWrite>) {
+        let id = WriteId(self.record.outbox.saved);
+        for (place, RowWrite { table, key, state }) in (0..).zip(writes) {
+            // A role that may not read the table can only insert.
+            _ = self.subscribe(disk, table);
+            let holder = self.subscriptions.holder_mut();
+            let mut shown = RowWrite { table, state: holder.own_row(table, &key), key };
+            shown.state.merge(&state);
+            if self.app[table].is_local() {
+                save_local(disk, holder, shown);
+                continue;
+            }
+            let write = OwnWrite { id, place, state };
+            write.save(UNREFLECTED, table, &shown.key, disk);
+            self.rows.unreflected.entry((table, shown.key.clone())).or_default().push(write);
+            holder.set_own_row(shown);
+        }
+    }
+
+    /// Lets go of the writes that downloads now reflect, or never will.
+    pub(super) fn settle_rows(&mut self, disk: &mut dyn Storage) {
+        let Self { rows, subscriptions, record, .. } = self;
+        rows.unreflected.retain(|place @ (table, key), writes| {
+            let (app, holder) = (subscriptions.followed(), subscriptions.holder());
+            let is_sent = subscriptions.holds(holder.app().feed_of(*table))
+                && app.sends_key(subscriptions.claims(), *table, key)
+                && !holder.has_closed(*table, key);
+            let (sent, count) = (holder.sent_row(*table, key), writes.len());
+            // The application has itself replaced or deleted what earlier inserts wrote.
+            let last_whole = writes.iter().rfind(|it| it.state.birth().is_some());
+            let last_whole = last_whole.map(|it| (it.id, it.place));
+            writes.retain(|write| {
+                let (is_covered, stage) =
+                    (sent.covers(&write.state), record.outbox.stage(write.id));
+                if is_covered
+                    && write.is_insert()
+                    && last_whole == Some((write.id, write.place))
+                    && write.state.birth() != sent.birth()
+                    && stage != Stage::Refused
+                {
+                    write.save(OVERRULED, *table, key, disk);
+                    rows.overruled_count += 1;
+                }
+                let stays =
+                    !is_covered && stage != Stage::Refused && (is_sent || stage == Stage::Saved);
+                if !stays {
+                    disk.delete(&write.disk_key(UNREFLECTED));
+                }
+                stays
+            });
+            if writes.len() < count {
+                show(subscriptions.holder_mut(), place, writes);
+            }
+            !writes.is_empty()
+        });
+    }
+
+    /// The outbox and downloads hold values that have been overwritten since. Each sync erases those of the
+    /// first, and each hour's first whole sync those of the others.
+    pub(super) fn forget_beaten_values(&mut self, disk: &mut dyn Storage, before_ms: Option<u64>) {
+        let hour = |ms: Option<u64>| ms.map(|it| it / 3_600_000);
+        let app = &self.app;
+        if !app.has_device_tables() {
+            return;
+        }
+        for stream in self.record.outbox.streams() {
+            stream.blank_folded(disk, |it| it.is_of_row(app));
+        }
+        if hour(before_ms) != hour(self.record.last_sync_ms) {
+            let has_rows = |id| app.table_fed_by(id).is_some() || app.reads_device_table(id);
+            self.subscriptions.compact(disk, has_rows);
+        }
+    }
+
+    /// Whether it shows a write that no download has reflected, and that it will not send again.
+    pub(super) fn shows_unsendable_rows(&self) -> bool {
+        self.rows.unreflected.values().flatten().any(|it| self.is_unsendable(it))
+    }
+
+    /// Ends a reset: erases those writes. [`OwnRows::load`] must follow.
+    pub(super) fn erase_unsendable_rows(&self, disk: &mut dyn Storage) {
+        let lost = self.rows.unreflected.values().flatten().filter(|it| self.is_unsendable(it));
+        lost.for_each(|write| disk.delete(&write.disk_key(UNREFLECTED)));
+    }
+
+    fn is_unsendable(&self, write: &OwnWrite) -> bool {
+        matches!(self.stage(write.id), Stage::InDoubt | Stage::Folded)
+    }
+
+    /// The inserts that have had no effect, in order, each with the id of its call.
+    pub(super) fn overruled_rows(
+        &self,
+        disk: &mut dyn Storage,
+    ) -> Result<Vec<(WriteId, RowWrite)>, OpenError> {
+        if self.rows.overruled_count == 0 {
+            return Ok(Vec::new());
+        }
+        let all = OwnWrite::load_all(OVERRULED, disk)?.into_iter();
+        Ok(all.map(|(table, key, it)| (it.id, RowWrite { table, key, state: it.state })).collect())
+    }
+
+    /// Forgets the overruled inserts of one call, and says whether it had any.
+    pub(super) fn discard_overruled(&mut self, disk: &mut dyn Storage, id: WriteId) -> bool {
+        let (prefix, mut count) = (Space::Device.key(&[OVERRULED, &id.0.to_be_bytes()]), 0);
+        disk.scan(&prefix, &mut |_, _| count += 1);
+        if count > 0 {
+            disk.delete_prefix(&prefix);
+            self.rows.overruled_count -= count;
+        }
+        count > 0
+    }
+}

@@ -1,0 +1,39 @@
+# Rows that devices write
+
+**The question.** Devices wrote only tallies. What is the smallest design in which they write rows, with memory that follows the rows and no clock entry for a device?
+
+## Chosen
+
+**A row is a lattice with no dots** (`lattice::RowState`). It has a *life*, which each delete and each insert after a delete raises by one, as in a causal-length set. Within a life it has a *birth*, and a time and a value for each column. A later life wins whole. A writer's time is its clock, or one more than the latest that it has seen, so an edit beats what it has seen. The join drops what is beaten. A deleted row keeps its life and its birth, so that an insert can learn whether it had any effect.
+
+**A write travels as an update that no book counts.** Its cell has the key and the state. So the outbox, stamps, limits, pace, policies, wholeness, days and the export serve it as they are.
+
+**Edges store rows in an ordinary table,** hidden, that keeps all concurrent inserts. The edge that is handed a batch inserts the join of each write and of the versions that it has, in place of those, and the batch encloses that edit. Only edges have dots. Whoever reads a key joins its versions, so it does not matter which edges take a write, or how often. A sweep joins the versions that edges made apart.
+
+**Devices hold an ordinary slice of that table,** whose condition is the policies. They keep their own writes on top until a download covers them.
+
+No stored form and no message between edges is new, so the storage version stays.
+
+## Rejected
+
+| Option | Why not |
+|---|---|
+| A counted cell for each write | Keeps every write for good, and caps a row at 2,000 bytes |
+| A new lattice of registers with its own replication | A second path for healing, backups and downloads, and no wholeness with adds |
+| Compiling to a `MAX` over a grow-only table | Keeps history, and a view above it sends devices the rows that it reads |
+| Showing one version until an edge has joined them | A read would go back after a partition heals |
+| Dots derived from the write, so that edges make the same edit | The dots of a table's clock would no longer be dense |
+| A dot for each device | The clock would grow with the fleet |
+
+## Wrong guesses
+
+- **Times could rise across lives.** A hostile time in one life then kept honest writers out of the next, since edges bound how far a time may leap. Each life now starts from the clock.
+- **A batch's cells are its writes.** A forged batch can list a cell that no update names, and so no limit has judged.
+- **`GRANT ALL` means no limits,** as it does for tallies. It is the only way to grant updates and deletes, so every device would have gone unpaced.
+
+## What it costs
+
+- Each write sends its whole row to every edge and holder.
+- A deleted key is kept until its day closes, or for good.
+- Two inserts of one key that were made apart do not merge their columns.
+- An insert is reported as overruled if it was replaced before its device saw it in a download, even if others saw it.
