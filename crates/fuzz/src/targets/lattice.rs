@@ -1,6 +1,7 @@
-//! The encoding of a set of dots.
+//! The encodings of a set of dots, and of a row that devices write.
 
-use driftwood_lattice::{Actor, Dot, DotSet, Lattice, laws};
+use driftwood_flow::Value;
+use driftwood_lattice::{Actor, Dot, DotSet, Lattice, RowState, laws, table::ColumnId};
 
 use super::Samples;
 
@@ -22,4 +23,21 @@ pub fn pairs() -> Samples {
         dots.clone()
     });
     [("dots".to_owned(), postcard::to_stdvec(&pair).unwrap())].into()
+}
+
+/// Whatever three devices forge, edges that merge it in any order must agree, and be able to store it.
+pub fn rows(input: &[u8]) -> Option<()> {
+    let [a, b, c]: [RowState<Value>; 3] = postcard::from_bytes(input).ok()?;
+    let all = a.joined(&b).joined(&c);
+    assert_eq!(all, c.joined(&b).joined(&a));
+    assert!([&a, &b, &c].iter().all(|it| all.covers(it)));
+    laws::check_encoding(&[all]).unwrap();
+    Some(())
+}
+
+pub fn row_states() -> Samples {
+    let cell = |column, text: &str| (ColumnId(column), Value::from(text));
+    let row = RowState::default().insert(100, 7, [cell(1, "leak"), cell(2, "open")]);
+    let writes = [row.update(200, [cell(2, "done")]).unwrap(), row.delete().unwrap(), row];
+    [("writes".to_owned(), postcard::to_stdvec(&writes).unwrap())].into()
 }

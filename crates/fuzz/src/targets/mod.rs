@@ -55,6 +55,7 @@ pub static TARGETS: [Target; 33] = [
     Target { name: "csv", run: files::csv, samples: files::csv_files },
     Target { name: "value-text", run: values::text, samples: values::texts },
     Target { name: "lattice", run: lattice::pair, samples: lattice::pairs },
+    Target { name: "row-states", run: lattice::rows, samples: lattice::row_states },
     Target { name: "redo-log", run: redo::log, samples: redo::bodies },
     Target { name: "pgoutput", run: pgoutput::message, samples: pgoutput::messages },
     Target { name: "replication", run: postgres::stream, samples: postgres::streams },

@@ -9,6 +9,7 @@
 
 mod judge;
 mod phone;
+mod slips;
 mod world;
 
 use std::{ops::Range, sync::Mutex};
@@ -19,12 +20,22 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use judge::{Judge, Op};
 use phone::{Phone, Restore};
+use slips::Slips;
 use world::{FILES, World};
 
 const STEPS: usize = 120;
 
 #[test]
 fn in_a_phones_whole_life_no_list_goes_back_and_no_write_is_lost_in_silence() {
+    play_lives(false);
+}
+
+#[test]
+fn in_a_life_with_rows_each_counts_with_its_adds_and_the_latest_edit_stands() {
+    play_lives(true);
+}
+
+fn play_lives(has_rows: bool) {
     let range = |text: String| {
         let (first, end) = text.split_once("..").unwrap();
         first.parse().unwrap()..end.parse().unwrap()
@@ -33,7 +44,9 @@ fn in_a_phones_whole_life_no_list_goes_back_and_no_write_is_lost_in_silence() {
     let next = || seeds.lock().unwrap().next();
     std::thread::scope(|scope| {
         for _ in 0..3 {
-            scope.spawn(|| std::iter::from_fn(next).for_each(|seed| Life::new(seed).play()));
+            scope.spawn(|| {
+                std::iter::from_fn(next).for_each(|seed| Life::new(seed, has_rows).play())
+            });
         }
     });
 }
@@ -45,6 +58,7 @@ struct Life {
     phone: Phone,
     world: World,
     judge: Judge,
+    slips: Option<Slips>,
     /// What has happened, for a failure's message.
     story: Vec<String>,
 }
@@ -58,10 +72,11 @@ impl Drop for Life {
 }
 
 impl Life {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_rows: bool) -> Self {
         let world = World::new(if seed.is_multiple_of(2) { 3 } else { 1 });
         let (rng, phone) = (StdRng::seed_from_u64(seed), Phone::new(&world));
-        Self { seed, rng, phone, world, judge: Judge::default(), story: Vec::new() }
+        let slips = has_rows.then(Slips::default);
+        Self { seed, rng, phone, world, judge: Judge::default(), slips, story: Vec::new() }
     }
 
     fn play(&mut self) {
@@ -122,6 +137,7 @@ impl Life {
                     [Restore::Folder, Restore::WithWitness, Restore::InPlace, Restore::Image];
                 let kind = *kinds.choose(rng).unwrap();
                 self.judge.note_restore(kind);
+                self.slips.iter_mut().for_each(|it| it.note_restore(self.judge.next_number()));
                 phone.restore(world, kind)
             }
         };
@@ -149,7 +165,14 @@ impl Life {
             ops.push(Op { tally, key, op });
         }
         let writes = Vec::from_iter(ops.iter().map(|it| Write::new(it.tally, it.key, it.op)));
-        let saved = self.phone.write(number, &writes);
+        let before = self.phone.slips();
+        let rows = self.slips.as_mut().map(|it| it.draw(number, &self.phone, rng));
+        self.story.extend(rows.as_ref().map(|it| format!("{it:?}")));
+        let saved = self.phone.write(number, &writes, rows.unwrap_or_default());
+        if let Some(slips) = &self.slips {
+            let due = if saved.is_ok() { slips.after(before, number) } else { before };
+            assert_eq!(self.phone.slips(), due, "write {number}");
+        }
         self.tell((number, &saved, &ops[1..ops.len().min(4)]));
         self.judge.note_write(ops, saved.is_ok());
     }
@@ -207,6 +230,7 @@ impl Life {
         });
         assert!(phone.stages().all(|(_, stage)| stage != Stage::Saved));
         self.judge.conclude(phone, world);
+        self.slips.iter().for_each(|it| it.conclude(phone, world));
         println!("seed {}: {:?}", self.seed, phone.device.status().unwrap());
     }
 }

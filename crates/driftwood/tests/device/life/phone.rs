@@ -1,6 +1,7 @@
 //! The phone, its folders, and what can befall them.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
     sync::{
@@ -10,7 +11,9 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use driftwood::{Config, Device, DeviceError, Error, Holdup, Stage, StoreError, Write, WriteId};
+use driftwood::{
+    Config, Device, DeviceError, Error, Holdup, Operation, Stage, StoreError, Write, WriteId,
+};
 use driftwood_flow::Claims;
 use driftwood_protocol::device::Device as Core;
 use driftwood_store::Store;
@@ -58,8 +61,18 @@ impl Phone {
         Self { device, folder, config, days_ahead, team, writes, backup }
     }
 
-    pub fn write(&mut self, number: i64, writes: &[Write]) -> Result<WriteId, Error> {
-        let saved = self.device.write(writes);
+    pub fn write(
+        &mut self,
+        number: i64,
+        writes: &[Write],
+        rows: Vec<Operation>,
+    ) -> Result<WriteId, Error> {
+        let tallies =
+            writes.iter().map(|it| Operation::Tally(it.tally.into(), it.key.clone(), it.op));
+        let saved = match rows.is_empty() {
+            true => self.device.write(writes),
+            false => self.device.apply(tallies.chain(rows)).map(|(write, _)| write),
+        };
         match &saved {
             Ok(id) => self.writes.push((number, *id)),
             Err(Error::Store(StoreError::Full)) => assert!(self.config.disk_bytes_max.is_some()),
@@ -78,6 +91,10 @@ impl Phone {
 
     pub fn ids(&self, name: &str) -> Vec<i64> {
         self.device.rows(name).unwrap().iter().map(|row| row[0].as_int().unwrap()).collect()
+    }
+
+    pub fn slips(&self) -> BTreeMap<i64, i64> {
+        slips(&self.device)
     }
 
     pub fn set_clock(&mut self, days_ahead: i64) -> String {
@@ -201,7 +218,7 @@ impl Phone {
         let reads = |device: &Device| {
             let lists = ["ads", "ours", "liked", "credits"].map(|name| device.rows(name).unwrap());
             let receipts = self.writes.iter().map(|it| device.value("receipts", it.0).unwrap());
-            (lists, Vec::from_iter(receipts), device.status().unwrap().saved)
+            (lists, slips(device), Vec::from_iter(receipts), device.status().unwrap().saved)
         };
         assert_eq!(reads(&restarted), reads(&self.device), "a restart changes a read");
         // A full disk has no room for receipts, and the next sync brings them again.
@@ -213,6 +230,12 @@ impl Phone {
             assert_eq!(undelivered(&restarted), kept);
         }
     }
+}
+
+/// A phone holds them only once it has written one.
+fn slips(device: &Device) -> BTreeMap<i64, i64> {
+    let rows = device.rows("slips").unwrap_or_default();
+    rows.iter().map(|row| (row[0].as_int().unwrap(), row[1].as_int().unwrap())).collect()
 }
 
 fn token(world: &World, role: &str, team: i64) -> String {

@@ -25,6 +25,9 @@ const SQL: &str = "
     CREATE TABLE banned (id BIGINT PRIMARY KEY, value FLAG);
     CREATE GROW ONLY SET badges (id BIGINT);
     CREATE SET liked (id BIGINT);
+    CREATE TABLE slips (id BIGINT PRIMARY KEY, value BIGINT NOT NULL) WITH (writers = 'devices');
+    GRANT ALL ON slips TO phone, operator;
+    GRANT SELECT ON slips TO guest;
     CREATE VIEW ads AS SELECT i.id FROM items i LEFT JOIN plays p ON p.id = i.id WHERE p.value < i.cap;
     CREATE VIEW ours AS SELECT i.id FROM items i LEFT JOIN plays p ON p.id = i.id
       WHERE i.team = (auth.jwt()->>'team')::BIGINT AND p.value < i.cap;
