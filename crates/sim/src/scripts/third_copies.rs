@@ -221,8 +221,13 @@ fn a_merge_keeps_a_book_that_survives_only_as_a_third_copy() -> Result<()> {
     // C has been cut off since before the add, so its disk is as good as a backup.
     let mut disks = [C, D, C, D, EdgeId(4), EdgeId(5)].map(|it| world.node(it).disk.backup());
     world.layout.edges().for_each(|edge| world.kill(edge));
+    world.layout.edges().for_each(|edge| world.node(edge).stopped += 1);
     world.network.mend(&routes);
-    world.layout.edges().try_for_each(|edge| world.restore_edge(edge, &mut disks))?;
+    world.restore_edge(D, &mut disks)?;
+    world.run_for(100)?;
+    assert_eq!(world.read_level(D, "impressions")?, 5, "a restored disk lacks the copy's totals");
+    let mut others = world.layout.edges().filter(|&edge| edge != D);
+    others.try_for_each(|edge| world.restore_edge(edge, &mut disks))?;
     world.run_for(20_000)?;
     world.count_on_from_five()
 }
