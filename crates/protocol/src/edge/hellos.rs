@@ -59,7 +59,7 @@ impl Edge {
             now,
         );
         let reporters = self.neighbours.reporters(&self.state.tree.shape, &self.links, now);
-        self.reports.forget_former(&Vec::from_iter(reporters));
+        self.reports.forget_former(&Vec::from_iter(reporters), &self.neighbours);
         let mut needed = self.neighbours.needed();
         needed.extend(self.neighbours.probes(&self.silences));
         needed.extend(self.neighbours.handing_over.iter().filter(|_| self.identity.catching_up));

@@ -41,3 +41,38 @@ fn slow_edges_do_not_wait_for_ever_for_a_level_that_stays_incomplete() -> Result
     assert!(world.all_count_seven(all().filter(|edge| !dead.contains(edge))));
     Ok(())
 }
+
+impl World {
+    fn noted_by_all(&self, event: &str) -> u64 {
+        let noted = |edge| self.core(edge).status(self.now).events.get(event).copied();
+        all().filter_map(noted).sum()
+    }
+}
+
+/// An edge has nine siblings, and six in seven of their preferred edges were on another side.
+#[test]
+fn a_healing_costs_a_slow_edge_few_whole_vectors_and_few_reports() -> Result<()> {
+    let mut world = healed(300)?;
+    let limits = [("totals_sent_whole", 5), ("reports_with_totals", 8)];
+    let before = limits.map(|(event, _)| world.noted_by_all(event));
+    world.run_for(20_000)?;
+    assert!(world.all_count_seven(all()));
+    for ((event, most), before) in limits.into_iter().zip(before) {
+        let count = world.noted_by_all(event) - before;
+        assert!(count <= most * u64::from(EDGES), "{count} of {event}");
+    }
+    Ok(())
+}
+
+/// Hellos go on telling of the split for longer than that.
+#[test]
+fn slow_edges_are_current_soon_after_a_healing() -> Result<()> {
+    let mut world = healed(100)?;
+    world.run_for(7000)?;
+    assert!(world.all_count_seven(all()));
+    for _ in 0..4 {
+        assert_eq!(all().find(|&edge| !world.core(edge).is_current(world.now)), None);
+        world.run_for(1000)?;
+    }
+    Ok(())
+}

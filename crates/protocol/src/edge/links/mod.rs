@@ -16,7 +16,7 @@ use bytes::Bytes;
 use confirmations::Confirmations;
 pub(super) use confirmations::Written;
 use driftwood_wire::{Features, edge::Feature};
-pub(super) use neighbours::Neighbours;
+pub(super) use neighbours::{Neighbours, Sibling};
 use parcels::Parcels;
 pub(super) use silences::{Silences, Silent};
 pub(super) use ties::{TieNews, Ties};

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::{Links, Silences};
 use crate::{
     EdgeId, Layout, Millis,
-    edge::tree::{Ages, Node, Shape},
+    edge::tree::{Ages, Node, Shape, Vouching},
 };
 
 /// How many edges of a silent subtree are tried in each round of hellos.
@@ -205,7 +205,8 @@ impl Neighbours {
             let sibling = &mut self.siblings[place];
             let (contact, preferred) = (sibling.contact, sibling.edges[0]);
             sibling.is_second_spared = is_healing && links.is_slow();
-            let incomplete = contact.filter(|_| ages.completed_by(sibling.node) != contact);
+            let incomplete =
+                contact.filter(|_| ages.last_report(sibling) != Some(Vouching::Complete));
             let is_missed =
                 |&edge: &EdgeId| incomplete.is_some_and(|it| silences.is_missed_by(it, edge));
             let known = sibling.second_contact.into_iter().chain(sibling.last_replaced);

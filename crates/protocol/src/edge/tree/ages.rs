@@ -19,7 +19,10 @@ use std::collections::BTreeMap;
 use super::{Node, Report, Shape};
 use crate::{
     EdgeId, Millis,
-    edge::{links::Neighbours, tuning::AGE_MAX_MS},
+    edge::{
+        links::{Neighbours, Sibling},
+        tuning::AGE_MAX_MS,
+    },
 };
 
 #[derive(Default)]
@@ -46,8 +49,15 @@ struct Subtree {
     as_of: Option<Millis>,
     /// A complete report vouches for `as_of`.
     is_complete: bool,
-    /// The contact, if its last report was complete.
-    completed_by: Option<EdgeId>,
+    /// Of the edge that is the contact, since it became that.
+    last_report: Option<Vouching>,
+}
+
+/// What a contact's last report was.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::edge) enum Vouching {
+    Complete,
+    WithExcuses,
 }
 
 impl Ages {
@@ -56,7 +66,8 @@ impl Ages {
         let &Report { node, as_of, is_complete, .. } = report;
         let Some(subtree) = self.siblings.get_mut(&node) else { return };
         if subtree.contact == Some(from) {
-            subtree.completed_by = is_complete.then_some(from);
+            subtree.last_report =
+                Some(if is_complete { Vouching::Complete } else { Vouching::WithExcuses });
         }
         if as_of == 0 {
             return;
@@ -98,7 +109,9 @@ impl Ages {
         (self.late_since, self.excuses_no_mate) = (late_since, excuses_no_mate);
         for sibling in &neighbours.siblings {
             let subtree = self.siblings.entry(sibling.node).or_default();
-            subtree.contact = sibling.contact;
+            if std::mem::replace(&mut subtree.contact, sibling.contact) != sibling.contact {
+                subtree.last_report = None;
+            }
             if subtree.is_given_up && sibling.contact.is_some() {
                 (subtree.is_given_up, subtree.as_of) = (false, None);
             }
@@ -128,9 +141,9 @@ impl Ages {
         self.siblings.iter().filter(move |&(&it, _)| is_under(it)).map(|(_, it)| it)
     }
 
-    /// The contact for a sibling, if its last report was complete.
-    pub fn completed_by(&self, sibling: Node) -> Option<EdgeId> {
-        self.siblings.get(&sibling)?.completed_by
+    /// `None` until the sibling's present contact has reported.
+    pub fn last_report(&self, sibling: &Sibling) -> Option<Vouching> {
+        self.siblings.get(&sibling.node).filter(|it| it.contact == sibling.contact)?.last_report
     }
 
     /// Whether some total is too old, and none would be with the reports that have come since the last merge.

@@ -125,11 +125,18 @@ struct Watcher {
 }
 
 impl Reports {
-    /// Forgets the reporters that others have replaced.
-    pub fn forget_former(&mut self, reporters: &[(Node, EdgeId)]) {
-        self.watching
-            .retain(|key, _| reporters.contains(key) || reporters.iter().all(|it| it.0 != key.0));
-        self.models.retain(|key, _| self.watching.contains_key(key));
+    /// Forgets the reporters that others have replaced. A preferred edge will be back, and can then go on
+    /// from where it was. But a leaf's must be shown digests, to [learn](Self::ask_watchers) what its mates have published.
+    pub fn forget_former(&mut self, reporters: &[(Node, EdgeId)], neighbours: &Neighbours) {
+        let is_replaced = |key: &(Node, EdgeId)| {
+            !reporters.contains(key) && reporters.iter().any(|it| it.0 == key.0)
+        };
+        let will_resume = |&(node, edge): &(Node, EdgeId)| {
+            node.level() > 0
+                && neighbours.siblings.iter().any(|it| it.node == node && it.edges[0] == edge)
+        };
+        self.watching.retain(|key, _| !is_replaced(key) || will_resume(key));
+        self.models.retain(|key, _| !is_replaced(key));
     }
 
     pub fn watch(
@@ -175,7 +182,7 @@ impl Reports {
             && neighbours.is_healing(from, io.links, io.now);
         let unheard = is_sparing.then(|| self.lowest_unheard_level(neighbours, io)).flatten();
         for watch in &hello.watches {
-            let is_new = watch.is_new() && !self.watchers.contains_key(&(from, watch.node));
+            let is_new = !self.watchers.contains_key(&(from, watch.node));
             if !(is_new && unheard.is_some_and(|level| level < watch.node.level())) {
                 self.on_watch(from, watch, tree, io);
             }
@@ -185,9 +192,7 @@ impl Reports {
     /// Among the siblings whose preferred edge is not back, or whose contact has yet to report.
     fn lowest_unheard_level(&self, neighbours: &Neighbours, io: &Io) -> Option<u8> {
         let unheard = neighbours.siblings.iter().filter(|sibling| {
-            let watching = sibling.contact.and_then(|it| self.watching.get(&(sibling.node, it)));
-            !io.links.is_alive(sibling.edges[0], io.now)
-                || watching.is_none_or(|&(_, up_to)| up_to == 0)
+            !io.links.is_alive(sibling.edges[0], io.now) || self.ages.last_report(sibling).is_none()
         });
         unheard.map(|sibling| sibling.node.level()).min()
     }
@@ -373,6 +378,9 @@ impl Reports {
     }
 
     pub fn on_report(&mut self, from: EdgeId, report: &Report, tree: &mut Tree, io: &mut Io) {
+        if !report.entries.is_empty() {
+            io.note("reports_with_totals");
+        }
         tree.hear_later(report.node, report.entries.clone(), io.disk);
         if let Some((session, up_to)) = self.watching.get_mut(&(report.node, from))
             && [report.session, io.links.session(from)] == [*session; 2]
