@@ -114,6 +114,9 @@ pub struct SyncReply {
     pub relay: RelayReply,
     /// Its lists are the best that it has, but may lack what other edges took over five seconds ago.
     pub may_be_stale: bool,
+    /// The lists may be stale, and the edge is busy but on time. Others would do no better, and to ask them
+    /// would keep them late.
+    pub is_best_effort: bool,
     /// Some edge is out of its reach, so the cluster may have a later SQL file.
     pub may_lack_files: bool,
     /// A view that was asked for has outgrown its room at this edge, so its piece is empty.

@@ -167,7 +167,10 @@ impl<'a, S: Shell> Run<'a, S> {
             match outcome {
                 Ok(outcome)
                     if outcome.settled
-                        && (outcome.current || outcome.denied || self.is_disk_full)
+                        && (outcome.current
+                            || outcome.denied
+                            || outcome.best_effort
+                            || self.is_disk_full)
                         && (outcome.waiting == 0 || !self.tries_elsewhere(&edge)) =>
                 {
                     lock(edges).finish_sync(&edge);

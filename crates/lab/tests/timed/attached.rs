@@ -202,7 +202,7 @@ fn go_back(history: &mut History) {
 fn try_twice(history: &mut History) {
     let mut events = Vec::new();
     for (at_ms, mut event) in std::mem::take(&mut history.events) {
-        if let Event::Finished { sync, tries, list } = &mut event {
+        if let Event::Finished { sync, tries, list, .. } = &mut event {
             let (sync, edge, list) = (*sync, tries[0].edge, std::mem::take(list));
             events.push((at_ms, Event::NotCurrent { sync, edge, is_safe: true, list }));
         }

@@ -153,6 +153,8 @@ pub struct Outcome {
     pub current: bool,
     /// It is not current only because of a [`Denial`], so no other edge would do better.
     pub denied: bool,
+    /// It has every list of a busy edge, and is not current only because that edge is not. It should not ask again.
+    pub best_effort: bool,
     /// It is not current, and the edge has suspended this view. Most likely the others have too.
     pub suspended: Option<RelationId>,
     /// The home has long failed to fold, and this edge offers no other: use another edge next time.
@@ -805,6 +807,7 @@ impl Device {
         let is_served = session.downloads.is_empty() && !session.is_edge_behind && !is_in_doubt;
         let may_be_stale =
             reply.may_be_stale || session.has_stale_list || session.has_unweighed && !settled;
+        let best_effort = is_served && reply.is_best_effort;
         let is_served = is_served && !session.only_uploads && !may_be_stale;
         let (current, denied) = (is_served && !is_denied && is_readable, is_served && is_denied);
         if is_served {
@@ -826,6 +829,7 @@ impl Device {
             short_ledger,
             current,
             denied,
+            best_effort,
             suspended,
             stranded,
         }

@@ -227,6 +227,7 @@ impl Edge {
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         clients.resume(has_departed, identity, catch_up, state, io);
         if is_new_round {
+            clients.on_round();
             let awaited = clients.awaited_batches();
             let is_needed = |id| state.ledgers.holds(id) || awaited.contains(&id);
             io.links.confirmations.retain_batches(is_needed);
@@ -312,13 +313,20 @@ impl Edge {
     fn reply(&mut self, has_missed_writes: bool, turn: &mut Turn) -> Vec<Output> {
         let (now, is_cut_off) = (turn.now, self.is_cut_off(turn.now));
         let may_be_stale = !self.is_current(now);
+        let is_running_late = self.lag.is_running_late(now);
         let is_behind = has_missed_writes || self.cannot_keep_up(now);
         let Self { identity, state, neighbours, catch_up, clients, .. } = self;
         let is_starting = may_be_stale && self.currency.is_starting(&self.links, now);
         let hears_no_member = self.opened_at + SILENCE_MS <= now
             && !neighbours.members.iter().any(|&member| self.links.is_heard(member, now));
-        let freshness =
-            Freshness { is_cut_off, hears_no_member, is_behind, is_starting, may_be_stale };
+        let freshness = Freshness {
+            is_cut_off,
+            hears_no_member,
+            is_behind,
+            is_starting,
+            may_be_stale,
+            is_running_late,
+        };
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         clients.answer(freshness, identity, catch_up, state, io)
     }

@@ -274,3 +274,27 @@ fn the_loop_gives_up_when_its_patience_ends_and_the_next_sync_delivers() -> Resu
     assert!(world.run_sync_loop(&network, 0.0)?.safe);
     world.heal_and_judge().map(drop)
 }
+
+#[test]
+fn the_loop_makes_do_with_a_stale_list_only_at_a_busy_edge() -> Result<()> {
+    for is_busy in [true, false] {
+        let mut world = settled(9)?;
+        world.mix.weather.delay_ms = 1;
+        (6..9).for_each(|seat| world.node(EdgeId(seat)).turn_ms = 2800);
+        let (mut has_made_do, mut has_gone_on) = (false, false);
+        for seed in 0..30 {
+            world.run_for(700)?;
+            if is_busy {
+                (0..80).try_for_each(|_| world.calls_lists_current(A).map(drop))?;
+            }
+            let report = world.run_sync_loop(&network(seed)?, 0.0)?;
+            has_made_do |= !report.current && report.attempts == 1;
+            has_gone_on |= report.attempts > 1;
+            if has_made_do || has_gone_on {
+                break;
+            }
+        }
+        assert_eq!((has_made_do, has_gone_on), (is_busy, !is_busy));
+    }
+    Ok(())
+}

@@ -55,7 +55,7 @@ pub enum Event {
     /// The batch is about to leave its phone for the first time. This is on disk before it does.
     Sent { sync: u32 },
     /// The phone has its list, and was told that its impressions are safe.
-    Finished { sync: u32, tries: Vec<Try>, list: Changes },
+    Finished { sync: u32, tries: Vec<Try>, list: Changes, is_current: bool },
     /// The edits are about to be sent. This is on disk before they are.
     Writing { write: u32 },
     /// They got an ok, or were refused for want of their row.

@@ -204,7 +204,13 @@ impl Player {
             answered,
         };
         let tries = tries.into_iter().map(ago).collect();
-        self.journal.note_list(&list, |list| Event::Finished { sync: index, tries, list });
+        let is_current = timing.is_current;
+        self.journal.note_list(&list, |list| Event::Finished {
+            sync: index,
+            tries,
+            list,
+            is_current,
+        });
         let bytes = [link.meter.down.load(Relaxed), link.meter.up.load(Relaxed)];
         let cohort = run.plan.cohort_of(sync.phone);
         self.journal.append(&Entry::Spent { cohort, bytes, timing });

@@ -228,11 +228,17 @@ impl Light {
             if fetched.is_some() {
                 watch.note_list();
             }
+            let is_safe = deliveries.is_empty() && disk.outbox.is_safe() && !is_stale;
+            // The syncs of the history must be current, since the load begins from them.
+            let makes_do = reply.is_best_effort && is_safe && sync.sync.number > 0;
+            if let Some((list, floor)) = fetched.take_if(|_| makes_do) {
+                watch.note_best_effort();
+                break Some((list, floor.or_older(oldest_floor)));
+            }
             // As a real phone does, it keeps a list that is not called current, and tries another edge.
             if let Some((list, floor)) = fetched.take_if(|_| reply.may_be_stale || is_stale) {
                 sync.download = Some(Download::of_disk(run, id, disk));
                 let (edge, floor) = (attempt.edge, floor.or_older(oldest_floor));
-                let is_safe = deliveries.is_empty() && disk.outbox.is_safe() && !is_stale;
                 let why = if reply.may_be_stale { "may be stale" } else { "lacks own updates" };
                 return Err(Setback::NotCurrent(StaleList { edge, list, floor, is_safe }, why));
             }

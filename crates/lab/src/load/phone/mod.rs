@@ -260,7 +260,8 @@ impl Phone {
         let via = self.via(run, &mut edges);
         if let Some((list, floor)) = got {
             let reader = format_args!("{self}, at edge {last_edge}, sync {}", sync.number);
-            let must_show = if run.model.is_held_up(via) { &nothing } else { &own };
+            let shown_via = if link.watch.is_best_effort() { Via::Any } else { via };
+            let must_show = if run.model.is_held_up(shown_via) { &nothing } else { &own };
             let settled_at = check(reader, list, &floor, must_show);
             self.last_list = Some(LastList { at: finished_at, settled_at });
         }

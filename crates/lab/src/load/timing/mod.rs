@@ -63,10 +63,11 @@ pub struct TimingReport {
 
 impl Timings {
     pub fn record(&mut self, timing: &Timing) {
-        let Timing { due, wait, safe_wait, link_time, parts_us } = *timing;
+        let Timing { due, wait, is_current, safe_wait, link_time, parts_us } = *timing;
         self.safe_waits.record(safe_wait);
-        self.ended_current += u64::from(wait <= Retry::default().patience + link_time);
-        self.current_at_once += u64::from(safe_wait == wait);
+        self.ended_current +=
+            u64::from(is_current && wait <= Retry::default().patience + link_time);
+        self.current_at_once += u64::from(is_current && safe_wait == wait);
         self.finishes.record(due + wait);
         self.safes.record(due + safe_wait);
         if let Some(parts_us) = parts_us {
@@ -160,6 +161,7 @@ mod tests {
         parts_us[Part::BackOff as usize] = 1000 * back_off_ms;
         Timing {
             due: Duration::ZERO,
+            is_current: true,
             wait: Duration::from_millis(request_ms + back_off_ms),
             safe_wait: Duration::from_millis(request_ms),
             link_time: Duration::ZERO,

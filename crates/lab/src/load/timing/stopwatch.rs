@@ -41,6 +41,7 @@ struct Laps {
     listed_at: Option<Instant>,
     /// An attempt has failed though the phone was safe and had a list.
     was_stale: bool,
+    is_best_effort: bool,
 }
 
 /// The times of one finished sync.
@@ -48,8 +49,9 @@ struct Laps {
 pub struct Timing {
     /// From the start of the load.
     pub due: Duration,
-    /// Until the phone was safe and current.
+    /// Until the phone was safe and current, or made do with a busy edge's list.
     pub wait: Duration,
+    pub is_current: bool,
     /// Until it was safe and had a list, current or not.
     pub safe_wait: Duration,
     /// What its link alone would have taken.
@@ -94,6 +96,15 @@ impl Stopwatch {
         self.0.lock().listed_at.get_or_insert_with(Instant::now);
     }
 
+    /// Notes that the sync ends with a busy edge's list, which is not called current.
+    pub fn note_best_effort(&self) {
+        self.0.lock().is_best_effort = true;
+    }
+
+    pub fn is_best_effort(&self) -> bool {
+        self.0.lock().is_best_effort
+    }
+
     /// Notes that an attempt has failed.
     pub fn note_setback(&self) {
         let laps = &mut *self.0.lock();
@@ -113,6 +124,7 @@ impl Stopwatch {
         Timing {
             due,
             wait,
+            is_current: !laps.is_best_effort,
             safe_wait: both_at.map_or(wait, |at| at - due_at),
             link_time: Duration::ZERO,
             parts_us: Some(parts_us),

@@ -44,6 +44,10 @@ const WAITING_MAX: usize = 4096;
 /// One flush builds about this much for devices. Others that are ready wait for the next.
 const REPLIES_BYTES_MAX: usize = 32 << 20;
 
+/// An edge that takes so many syncs in a round is busy. One late edge makes all of a large cluster's
+/// lists stale, and at such rates the retries of its devices would keep edges late.
+const BUSY_SYNCS: usize = 40;
+
 /// How the edge stands with the others.
 #[derive(Clone, Copy)]
 pub(super) struct Freshness {
@@ -55,6 +59,8 @@ pub(super) struct Freshness {
     pub is_starting: bool,
     /// It gives lists, but cannot call them current.
     pub may_be_stale: bool,
+    /// The fault is its own, so another edge may do better.
+    pub is_running_late: bool,
 }
 
 pub(super) struct Clients {
@@ -62,6 +68,8 @@ pub(super) struct Clients {
     unapproved: Vec<Unapproved>,
     debts: Debts,
     has_ready: bool,
+    /// How many syncs it took in the last round, and has in this one.
+    syncs: [usize; 2],
     pub reflected: Reflected,
 }
 
@@ -89,6 +97,7 @@ impl Clients {
             reflected: Reflected::default(),
             debts,
             has_ready: false,
+            syncs: [0; 2],
         })
     }
 
@@ -104,6 +113,7 @@ impl Clients {
         if self.waiting.len() + self.unapproved.len() >= WAITING_MAX {
             return self.settle(id, Err(Refusal::Busy), io.now);
         }
+        self.syncs[1] += usize::from(matches!(request, Request::Sync(..)));
         let is_paced = |caller: &Caller| !state.edits.latest.app().may_write_tables(&caller.role);
         let again = request.caller().is_some_and(is_paced).then(|| request.clone());
         let mut pace = Pace { debts: &mut self.debts, approved_ms: 0, unapproved_ms: None };
@@ -173,6 +183,10 @@ impl Clients {
         self.waiting.push((id, now, Open::Settled(response)));
     }
 
+    pub fn on_round(&mut self) {
+        self.syncs = [self.syncs[1], 0];
+    }
+
     pub fn has_deadlines(&self) -> bool {
         !self.waiting.is_empty() || !self.unapproved.is_empty()
     }
@@ -232,6 +246,7 @@ impl Clients {
         let Freshness { is_cut_off, is_behind, is_starting, may_be_stale, .. } = freshness;
         let (mut replies, mut built_bytes) = (Vec::new(), 0);
         let has_lists = !identity.catching_up && !is_behind;
+        let is_busy = !freshness.is_running_late && self.syncs.iter().any(|&it| it >= BUSY_SYNCS);
         self.has_ready = false;
         for (id, deadline, open) in std::mem::take(&mut self.waiting) {
             let is_late = deadline <= io.now;
@@ -255,7 +270,7 @@ impl Clients {
                     if has_lists {
                         sync.answer_question(&mut self.debts, state, io);
                     }
-                    let chunks = sync.finish(has_lists, may_be_stale, state, io);
+                    let chunks = sync.finish(has_lists, may_be_stale, is_busy, state, io);
                     built_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
                     Some(Ok(Response::Synced(chunks)))
                 }

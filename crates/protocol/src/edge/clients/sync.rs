@@ -301,6 +301,7 @@ impl OpenSync {
         &self,
         has_lists: bool,
         may_be_stale: bool,
+        is_busy: bool,
         state: &mut State,
         io: &mut Io,
     ) -> Vec<Bytes> {
@@ -343,6 +344,7 @@ impl OpenSync {
             catching_up: !has_lists,
             relay,
             may_be_stale,
+            is_best_effort: has_lists && may_be_stale && is_busy,
             may_lack_files: !state.edits.unsettled.reaches_every_edge,
             suspended: None,
             lacks_own_updates: self.held > 0 || self.lookups.iter().any(|lookup| !lookup.is_shown),

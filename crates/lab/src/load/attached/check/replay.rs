@@ -218,8 +218,8 @@ impl<'a> Replay<'a> {
         let operator = |edge| format!("the operator, at edge {edge}, at {} s", at_ms / 1000);
         event.list().into_iter().for_each(|changes| memory.show(changes));
         match (event, floor) {
-            (Event::Finished { sync, tries, .. }, Some(floor)) => {
-                self.finish(machine, memory, *sync, tries, floor);
+            (Event::Finished { sync, tries, is_current, .. }, Some(floor)) => {
+                self.finish(machine, memory, *sync, tries, *is_current, floor);
             }
             (&Event::NotCurrent { sync, edge, is_safe, .. }, _) => {
                 self.check_stale_list(machine, memory, sync, edge, is_safe);
@@ -276,6 +276,7 @@ impl<'a> Replay<'a> {
         memory: &mut Memory,
         index: u32,
         tries: &[Try],
+        is_current: bool,
         mut floor: Floor,
     ) {
         let part = &self.record.machines[machine];
@@ -293,7 +294,7 @@ impl<'a> Replay<'a> {
         let is_recent = |last: &LastList| last.at >= first_floor.settled_at();
         let last = memory.last_lists.remove(&sync.phone).filter(is_recent);
         let last = last.filter(|_| is_real || !sync.restored);
-        if is_real && was_interrupted {
+        if is_real && was_interrupted || !is_current {
             floor = floor.or_older(first_floor);
         }
 
@@ -303,7 +304,8 @@ impl<'a> Replay<'a> {
             format!("{kind} phone {phone}, at edge {edge}, sync {number}, at {at_s:.1?}")
         };
         let is_held_up = model.is_held_up(via);
-        let must_show = if is_held_up { &Impressions::default() } else { &own };
+        let is_excused = is_held_up || !is_current && model.is_held_up(Via::Any);
+        let must_show = if is_excused { &Impressions::default() } else { &own };
         if let Err(wrong) = model.check_list(&memory.list, &floor, must_show) {
             self.record.score.wrong(reader(), wrong);
         } else if let Err(wrong) = memory.check_forward(model, last.iter().chain(&stale_lists)) {
