@@ -46,7 +46,10 @@ impl Usage {
     pub fn family_cpu_s(process_id: u32) -> f64 {
         let children = read(process_id, &format!("task/{process_id}/children"));
         let children = children.split_whitespace().flat_map(str::parse);
-        cpu_s(process_id, 14..=17) + children.map(Self::family_cpu_s).sum::<f64>()
+        // Not in ticks, which each of many idle workers would round down.
+        let own = read(process_id, "schedstat");
+        let own_ns = own.split(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0.0);
+        own_ns / 1e9 + cpu_s(process_id, 16..=17) + children.map(Self::family_cpu_s).sum::<f64>()
     }
 }
 
