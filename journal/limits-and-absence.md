@@ -38,6 +38,23 @@ Parameters become tokens, after the text has been cut into words.
 
 A search of 40,000 names by `ILIKE` first took 20 ms, or 33 ms when all matched. Searching for a pattern's words in place of backtracking, making no value of the lowered text, and ranking on the first key before a row is built gave 12 and 21 ms.
 Lending rows through the filter gave 11 and 17 ms. The machine was crowded for all of these, so the steps were not told apart.
+That misses the aim of 10 ms. Those builds had no link-time optimisation, which a release has.
+
+## What a change costs
+
+`cargo run --release -p driftwood-flow --example operator_costs` makes 2,000 changes, one a step. These are the worse of two runs on a crowded machine, in µs a change, at 40,000 and at 400,000 rows.
+The tables' changes are inserts. A delete also costs a holder its one pass over the supports, as for any view.
+
+| | Edge | Holder |
+|---|---|---|
+| `JOIN`, to compare | 14, 16 | 3, 1 |
+| `LEFT JOIN` | 18, 27 | 7, 9 |
+| `NOT IN` | 22, 26 | 9, 11 |
+| `EXCEPT` | 18, 24 | 9, 17 |
+| `LIMIT` of a table | 9, 11 | 2, 4 |
+| `LIMIT` of a counter | 7, 9 | 3, 3 |
+| `MAX` of a counter | 6, 6 | 6, 4 |
+| `AVG` with `FILTER` | 18, 22 | 21, 24 |
 
 ## A count times a price
 
