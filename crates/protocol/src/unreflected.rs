@@ -4,11 +4,9 @@
 //! that is safe is not sent again, and gossip takes seconds to bring it. So a device whose download
 //! was cut short tells the next edge which cells to look up.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
 
-use crate::{Cell, LedgerId, Update, cell::CellList, wire};
+use crate::{LedgerId, Update, cell::CellList, updates::summed, wire};
 
 /// The unreflected updates of one ledger.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,25 +55,20 @@ impl Unreflected {
     /// Adds `updates`. If they have too many cells to name, it stands for all of the ledger's.
     pub fn extend(&mut self, updates: impl IntoIterator<Item = Update>) {
         let Some(sums) = &self.sums else { return };
-        let sums = Sums::of(sums.iter().chain(updates.into_iter().map(|it| (it.cell, it.amount))));
+        let sums = Sums::of(sums.iter().chain(updates));
         self.sums = Some(sums).filter(|sums| wire::size(sums) <= Self::SUMS_BYTES_MAX);
     }
 }
 
 impl Sums {
     /// A sum is also an upper bound for a maximum, so the kind of tally does not matter.
-    pub fn of(amounts: impl Iterator<Item = (Cell, u64)>) -> Self {
-        let mut by_cell = BTreeMap::<Cell, u64>::new();
-        for (cell, amount) in amounts {
-            let sum = by_cell.entry(cell).or_default();
-            *sum = sum.saturating_add(amount);
-        }
-        let mut cells = CellList::default();
-        by_cell.keys().for_each(|cell| cells.push(cell));
-        Self { cells, amounts: by_cell.into_values().collect() }
+    fn of(updates: impl Iterator<Item = Update>) -> Self {
+        let (sums, mut cells) = (summed(updates), CellList::default());
+        sums.iter().for_each(|it| cells.push(&it.cell));
+        Self { cells, amounts: sums.iter().map(|it| it.amount).collect() }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (Cell, u64)> {
-        self.cells.iter().zip(self.amounts.iter().copied())
+    pub fn iter(&self) -> impl Iterator<Item = Update> {
+        self.cells.iter().zip(&self.amounts).map(|(cell, &amount)| Update { cell, amount })
     }
 }

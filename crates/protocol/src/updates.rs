@@ -245,6 +245,15 @@ impl Updates {
         totals
     }
 
+    /// Each cell, with the sum of its amounts within `range`. That is also an upper bound for a maximum.
+    pub(crate) fn sums(&self, range: Range<usize>) -> impl Iterator<Item = Update> {
+        let ranges = [range];
+        let (ones, others) = self.tally(&ranges);
+        let mut sums = Vec::from_iter(ones.iter().map(|&count| u64::from(count)));
+        others.for_each(|(at, amount)| sums[at] = sums[at].saturating_add(amount));
+        self.cells().iter().zip(sums).map(|(cell, amount)| Update { cell, amount })
+    }
+
     /// How many of the updates in `ranges` are to the tallies that `is_wanted` picks.
     pub(crate) fn count_of(
         &self,
@@ -361,6 +370,22 @@ impl Updates {
     }
 }
 
+/// One update for each cell, in their order, with the sum of its amounts.
+///
+/// Cost: a pass over lists that are in order already, as a batch's [sums](Updates::sums) are.
+pub(crate) fn summed(updates: impl IntoIterator<Item = Update>) -> Vec<Update> {
+    let mut sums = Vec::from_iter(updates);
+    sums.sort_by(|one, other| one.cell.cmp(&other.cell));
+    sums.dedup_by(|next, sum| {
+        let is_same = next.cell == sum.cell;
+        if is_same {
+            sum.amount = sum.amount.saturating_add(next.amount);
+        }
+        is_same
+    });
+    sums
+}
+
 impl Head {
     /// Each update whose amount is not 1: its place in the run, and its amount.
     fn others(&self) -> impl Iterator<Item = (usize, u64)> {
@@ -433,6 +458,13 @@ mod tests {
                     run.totals(std::slice::from_ref(&(start..end)), &[(cells.len(), combine)]);
                 assert_eq!(totals, Vec::from_iter(cells.iter().map(total)));
             }
+
+            let mut sums = BTreeMap::from_iter(cells.iter().map(|cell| (cell.clone(), 0_u64)));
+            for Update { cell, amount } in read.iter().chain(&read) {
+                sums.insert(cell.clone(), sums[cell].saturating_add(*amount));
+            }
+            let twice = summed(run.sums(start..end).chain(read));
+            assert!(twice.into_iter().map(|it| (it.cell, it.amount)).eq(sums));
 
             let base = Mark { seq: 5, chain: rng.random() };
             for count in [end, count] {

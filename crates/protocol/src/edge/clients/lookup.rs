@@ -24,6 +24,7 @@ use crate::{
         tuning::DETOUR_MS,
     },
     unreflected::Sums,
+    updates::summed,
 };
 
 /// What a lookup of all of a ledger's totals costs its subject. It costs a tenth at a keeper, where no
@@ -79,12 +80,11 @@ impl Lookup {
         if unreflected.is_empty() {
             return Vec::new();
         }
-        let uploads = uploads.flat_map(Updates::unpack).map(|it| (it.cell, it.amount));
+        let uploads = uploads.flat_map(|it| it.sums(0..it.len()));
         let named = unreflected.iter().filter_map(|it| it.sums.as_ref());
-        let sums = Sums::of(named.flat_map(Sums::iter).chain(uploads));
+        let mut sums = summed(named.flat_map(Sums::iter).chain(uploads));
         // Unnamed updates may take any cell the rest of the way.
         let publisher = publisher.filter(|_| unreflected.iter().all(|it| it.sums.is_some()));
-        let mut sums = Vec::from_iter(sums.iter().map(|(cell, amount)| Update { cell, amount }));
         if publisher.is_some() {
             keep_visible(&mut sums, caller, state);
         }

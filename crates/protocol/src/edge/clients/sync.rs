@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Caller, Cell, Coverage, Declined, InDoubt, Millis, Receipt, Refusal, RelayReply, RelayRequest,
-    Run, SyncReply, SyncRequest, Updates, VersionId, download,
+    Run, SyncReply, SyncRequest, Update, Updates, VersionId, download,
     edge::{Io, State, ledger::Ledgers, tuning::DETOUR_MS},
 };
 
@@ -411,7 +411,7 @@ impl OpenSync {
         self.downloads.iter().map(|it| it.relation).filter(may_read).any(|relation| {
             let in_slice = LazyCell::new(|| edits.safe.slice_reads(relation, &self.claims));
             let is_whole = !amendments.safe_version.app.is_sliced(relation);
-            sums.iter().any(|(cell, &amount)| {
+            sums.iter().any(|&Update { ref cell, amount }| {
                 edits.safe.is_sensitive(relation, cell, amount)
                     && (is_whole || in_slice(cell.tally, &cell.key))
                     && !is_exact(cell)

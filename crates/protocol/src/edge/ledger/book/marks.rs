@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
 
 use crate::{
     LedgerId, Mark, OpenError, Run, Span, Storage, WriterId, cell::mix, ranges::Runs,
@@ -24,6 +25,8 @@ pub(in crate::edge::ledger) struct Marks {
     buckets: Vec<Vec<Entry>>,
     /// The other spans, by their writers and where they end.
     others: BTreeMap<(WriterId, u64), Span>,
+    /// How many updates lie within the spans. Writers choose their own marks, so 64 bits could fill up.
+    updates: u128,
 }
 
 /// A [`Mark`] would be padded to 16 bytes.
@@ -39,7 +42,7 @@ impl Marks {
 
     /// An empty set that is meant for all of a ledger's writers.
     pub fn dense() -> Self {
-        Self { buckets: vec![Vec::new(); 1 << BUCKET_BITS], others: BTreeMap::new() }
+        Self { buckets: vec![Vec::new(); 1 << BUCKET_BITS], ..Self::default() }
     }
 
     /// The place of a writer among [`Self::digests`].
@@ -50,6 +53,10 @@ impl Marks {
     /// How many spans there are.
     pub fn len(&self) -> usize {
         self.buckets.iter().map(Vec::len).sum::<usize>() + self.others.len()
+    }
+
+    pub fn updates(&self) -> u128 {
+        self.updates
     }
 
     pub fn is_empty(&self) -> bool {
@@ -101,7 +108,8 @@ impl Marks {
         if span.run().is_empty() {
             return span;
         }
-        for old in Vec::from_iter(self.touching(writer, span.run())) {
+        for old in SmallVec::<[_; 2]>::from_iter(self.touching(writer, span.run())) {
+            self.updates -= u128::from(old.run().len());
             self.others.remove(&(writer, old.end.seq));
             span = if old.start.seq <= span.start.seq {
                 old.joined(span)
@@ -111,6 +119,7 @@ impl Marks {
                 span
             };
         }
+        self.updates += u128::from(span.run().len());
         match self.buckets.get_mut(Self::bucket(writer)).filter(|_| span.start.seq == 0) {
             Some(bucket) => put(bucket, writer, span.end),
             None => _ = self.others.insert((writer, span.end.seq), span),
@@ -121,7 +130,8 @@ impl Marks {
     /// Drops the writer's spans that lie within `run`. The set must not be dense.
     pub fn remove_within(&mut self, writer: WriterId, run: Run) {
         let ends = (writer, run.after)..=(writer, run.last);
-        self.others.extract_if(ends, |_, span| run.covers(span.run())).for_each(drop);
+        let within = self.others.extract_if(ends, |_, span| run.covers(span.run()));
+        within.for_each(|(_, span)| self.updates -= u128::from(span.run().len()));
     }
 
     /// One for each bucket. Two keepers compare them to find where they differ.
@@ -268,6 +278,7 @@ mod tests {
             prop_assert_eq!(&Vec::from_iter(marks.iter()), &due);
             prop_assert_eq!(&Vec::from_iter(Marks::load(ledger, disk).unwrap().iter()), &due);
             prop_assert_eq!(disk.0.len(), due.len());
+            prop_assert_eq!(marks.updates(), runs.len().into());
             for after in 0..40 {
                 let run = Run { after, last: after + 3 };
                 let lacking = Runs::from(run).without(runs.iter());

@@ -144,8 +144,19 @@ impl Book {
         self.folded_marks().iter().filter(is_whole).chain(self.applied_marks().iter())
     }
 
+    /// How many updates those have. Each page of a summary asks, so this reads only the unfolded spans.
     pub(super) fn counted_updates(&self) -> u128 {
-        self.counted_marks().map(|(_, span)| u128::from(span.run().len())).sum()
+        let (folded, applied) = (self.folded_marks(), self.applied_marks());
+        let in_both = applied.iter().flat_map(|(writer, span)| {
+            folded.touching(writer, span.run()).filter(move |it| span.run().covers(it.run()))
+        });
+        let updates = folded.updates() + applied.updates()
+            - in_both.map(|span| u128::from(span.run().len())).sum::<u128>();
+        debug_assert_eq!(
+            updates,
+            self.counted_marks().map(|it| u128::from(it.1.run().len())).sum()
+        );
+        updates
     }
 
     /// A seal's totals reach every edge at once, so they must count no batch that could still be lost.

@@ -73,8 +73,8 @@ impl Ledgers {
     fn oldest_lacked(&self, ledger: LedgerId, keeper: EdgeId, links: &Links) -> Option<u64> {
         let is_carried = !self.keeps(ledger);
         let will_do = |holder| holder == keeper || is_carried && self.is_keeper(holder, ledger);
-        let held = self.pending.of_ledger(ledger);
-        let lacked = held.filter(|&id| !links.confirmations.holders(id).any(will_do));
-        lacked.filter_map(|id| self.pending.get(id)).map(|it| it.arrival).min()
+        let held = self.pending.held(ledger);
+        let lacked = held.filter(|&(id, _)| !links.confirmations.holders(id).any(will_do));
+        lacked.map(|(_, it)| it.arrival).min()
     }
 }

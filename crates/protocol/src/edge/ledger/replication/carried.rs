@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    Cell, LedgerId, OpenError, Storage, WriterId,
+    LedgerId, OpenError, Storage, Update, WriterId,
     batch::BatchId,
     edge::{
         Io,
@@ -16,6 +16,7 @@ use crate::{
     },
     storage::Space,
     stored,
+    updates::summed,
 };
 
 /// With more batches of one writer than this, the edge does not read them to see what they may change.
@@ -114,8 +115,8 @@ impl Ledgers {
         &self,
         writers: &BTreeSet<(LedgerId, WriterId)>,
         disk: &mut dyn Storage,
-    ) -> Option<BTreeMap<Cell, u64>> {
-        let mut sums = BTreeMap::<Cell, u64>::new();
+    ) -> Option<Vec<Update>> {
+        let (mut sums, mut summed_len) = (Vec::new(), 0);
         for &(ledger, writer) in writers {
             if self.pending.of_writer(ledger, writer).nth(WEIGHED_MAX).is_some() {
                 return None;
@@ -126,16 +127,13 @@ impl Ledgers {
                 let first = summed_up_to.saturating_sub(id.after) as usize;
                 summed_up_to = summed_up_to.max(id.last);
                 let Some((_, updates)) = PendingLog::load_updates(id, disk) else { continue };
-                let mut amounts = vec![0_u64; updates.cells().len()];
-                updates.each(first.min(updates.len())..updates.len(), |at, amount| {
-                    amounts[at] = amounts[at].saturating_add(amount);
-                });
-                for (cell, amount) in updates.cells().iter().zip(amounts) {
-                    let sum = sums.entry(cell).or_default();
-                    *sum = sum.saturating_add(amount);
+                sums.extend(updates.sums(first.min(updates.len())..updates.len()));
+                if sums.len() > 2 * summed_len {
+                    sums = summed(sums);
+                    summed_len = sums.len();
                 }
             }
         }
-        Some(sums)
+        Some(summed(sums))
     }
 }
