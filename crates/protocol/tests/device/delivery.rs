@@ -119,3 +119,17 @@ fn a_reply_to_another_request_changes_nothing() {
     let received = phone.device.receive(0, &mut phone.disk, &mut session, &exchange, &reply);
     assert_eq!((received, phone.disk), (Err(DeviceError::WrongReply), before));
 }
+
+#[test]
+fn all_keepers_fold_a_batch_before_any_would_ask_about_it() {
+    let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
+    // The first batch's questions tell each keeper its mates' sessions.
+    phone.show(1, 1);
+    phone.drain(&mut cluster, 0);
+    cluster.run(1000);
+    phone.show(1, 1);
+    assert!(phone.sync(&mut cluster, 0).safe);
+    let books = (0..3).flat_map(|seat| cluster.edge(seat).status(cluster.now_ms).ledgers);
+    assert_eq!(books.map(|it| it.unfolded_batches).sum::<usize>(), 0);
+    assert_eq!(cluster.settled_count(1), 2);
+}
