@@ -29,11 +29,17 @@ No stored form and no message between edges is new, so the storage version stays
 
 - **Times could rise across lives.** A hostile time in one life then kept honest writers out of the next, since edges bound how far a time may leap. Each life now starts from the clock.
 - **A batch's cells are its writes.** A forged batch can list a cell that no update names, and so no limit has judged.
+- **An edge that holds a batch can ignore its repeat.** The repeat can be the copy that reaches a keeper, which then counted the adds without the rows. The simulator found it (`--rows --aimed 2 --no-packs`, seed 3).
+- **A keeper counts all of a batch or none.** It leaves out a clone's writes under stamps that it has counted, so it must leave out their rows too (`--rows`, seeds 13 and 23).
+- **A current edge that lacks a device's folded row has lost it.** It may only be a few seconds behind. A check now claims such rows, so that a roll call decides (`--rows --no-packs`, seed 21).
+- **Folded writes leave the outbox.** Its last page keeps them until it is full, so they are now blanked, and a tag keeps the hash.
 - **`GRANT ALL` means no limits,** as it does for tallies. It is the only way to grant updates and deletes, so every device would have gone unpaced.
 
 ## What it costs
 
 - Each write sends its whole row to every edge and holder.
 - A deleted key is kept until its day closes, or for good.
+- A repeat whose enclosed edit no keeper needs leaves a gap in its edge's dots, as an abandoned stamp does.
+- A clone's write of rows alone shows at edges even if its keepers count it nowhere, and the export then lacks it. Its device has it in doubt.
 - Two inserts of one key that were made apart do not merge their columns.
 - An insert is reported as overruled if it was replaced before its device saw it in a download, even if others saw it.

@@ -40,7 +40,7 @@ impl Device {
     /// These `levels` and the edits that the device has been shown, in as many checks as that takes.
     pub(super) fn checks(&self, levels: Levels, are_small: bool) -> Vec<Check> {
         let divisor = if are_small { SMALL_CHECK_DIVISOR } else { 1 };
-        let mut totals = Vec::new();
+        let mut totals = self.unsendable_rows();
         for ((tally, key), level) in levels {
             for lane in [Lane::Up, Lane::Down].into_iter().filter(|&lane| level.lane(lane) > 0) {
                 let cell = Cell { tally, lane, key: key.clone() };

@@ -12,7 +12,7 @@ use driftwood_flow::{Edit, Holder, Key, RelationId, Row, RowWrite, Value};
 use driftwood_lattice::{Lattice, RowState};
 
 use super::{Device, DeviceError, Stage, WriteId, grants::Grant};
-use crate::{OpenError, Storage, storage::Space, stored};
+use crate::{OpenError, Storage, Update, storage::Space, stored};
 
 const UNREFLECTED: &[u8] = b"own rows";
 const OVERRULED: &[u8] = b"overruled rows";
@@ -224,9 +224,16 @@ impl Device {
         }
     }
 
-    /// Whether it shows a write that no download has reflected, and that it will not send again.
-    pub(super) fn shows_unsendable_rows(&self) -> bool {
-        self.rows.unreflected.values().flatten().any(|it| self.is_unsendable(it))
+    /// The writes that it shows, that no download has reflected, and that it will not send again. A check claims them.
+    pub(super) fn unsendable_rows(&self) -> Vec<Update> {
+        let mut claims = Vec::new();
+        for (&(table, ref key), writes) in &self.rows.unreflected {
+            let states =
+                writes.iter().filter(|it| self.is_unsendable(it)).map(|it| it.state.clone());
+            let writes = states.map(|state| RowWrite { table, key: key.clone(), state });
+            claims.extend(writes.map(|it| Update::of_row(&it)));
+        }
+        claims
     }
 
     /// Ends a reset: erases those writes. [`OwnRows::load`] must follow.

@@ -621,15 +621,6 @@ impl Device {
         if download::erased_levels::take_need_of_check(disk) {
             self.losses.epoch = None;
         }
-        // No check names a row. But in a new epoch, one that a current edge lacks is taken for lost.
-        let is_current = !session.is_edge_behind && !session.may_be_stale;
-        let may_reset = !session.has_reset && !self.losses.is_resetting();
-        if self.losses.epoch.is_none() && is_current && may_reset && self.shows_unsendable_rows() {
-            self.begin_reset(disk);
-            session.fetch_afresh(self.readable());
-            session.has_reset = true;
-            return Ok(true);
-        }
         if matches!(session.checking, Checking::NotBegun)
             && !self.losses.is_resetting()
             && let Some((levels, unchecked)) = self.levels_to_check(disk)?

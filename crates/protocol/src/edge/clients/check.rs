@@ -8,7 +8,10 @@ use std::collections::BTreeSet;
 
 use driftwood_lattice::Lattice;
 
-use super::debts::{Account, AccountId, Debts};
+use super::{
+    debts::{Account, AccountId, Debts},
+    rows::{row_of, take_visible_rows},
+};
 use crate::{
     Caller, Check, Claims, Millis, Ticket, Update, Updates, Verdict,
     check::sliced_tallies,
@@ -43,7 +46,9 @@ impl OpenCheck {
         io.note("devices_checked");
         let is_paced = owed_ms(caller, debts, io.now) > CREDIT_MS;
         let mut totals = if is_paced { Vec::new() } else { claimed.unpack() };
+        let rows = take_visible_rows(&mut totals, caller, state);
         let has_passed_over = keep_visible(&mut totals, caller, state);
+        totals.extend(rows);
 
         let verdict = Verdict::Pending(state.roll_call.renew(ticket));
         let mut check = Self { claims, totals, verdict, is_paced, has_passed_over };
@@ -75,11 +80,11 @@ impl OpenCheck {
         let tree = &state.tree;
         let total_at = |slot| tree.total_at(slot).max(tree.safe_level(slot));
         let total = |cell: &_| tree.cells.find(cell).map_or(0, total_at);
-        while self
-            .totals
-            .pop_if(|it| it.amount <= total(&it.cell) || tree.cells.is_closed(&it.cell))
-            .is_some()
-        {}
+        let is_held = |it: &mut Update| match row_of(it, &state.edits.vocabulary) {
+            Some(row) => state.edits.has_row(&row),
+            None => it.amount <= total(&it.cell) || tree.cells.is_closed(&it.cell),
+        };
+        while self.totals.pop_if(is_held).is_some() {}
         let is_held = self.totals.is_empty()
             && self.claims.version <= state.amendments.version.id()
             && state.edits.seen().covers(&self.claims.edits);

@@ -13,7 +13,7 @@ use driftwood_lattice::{DotSet, Lattice};
 
 use super::tied::Tied;
 use crate::{
-    Cell, Refusal, Update, Updates,
+    Caller, Cell, Refusal, Update, Updates,
     batch::{Batch, BatchId},
     cell::Group,
     edge::{
@@ -40,7 +40,7 @@ pub(super) enum TakenRows {
 }
 
 impl TakenRows {
-    /// Has `batch` enclose an edit of its rows, unless it has none or this edge has had it before.
+    /// Has `batch` enclose an edit of its rows. `None` if it has none, or this edge has had it before.
     pub fn take(
         batch: &mut Batch,
         updates: &Updates,
@@ -52,9 +52,13 @@ impl TakenRows {
             |group: &Group| app.get(group.tally).is_some_and(|it| it.is_device_table());
         if !app.has_device_tables()
             || !updates.cells().groups().iter().any(is_of_rows)
-            || state.ledgers.holds(id)
             || state.ledgers.standing(id, false).is_some_and(|it| it.folded.covers(id.run()))
         {
+            return None;
+        }
+        if state.ledgers.holds(id) {
+            // This copy may be the first to reach a keeper.
+            batch.edits = Ledgers::enclosed_in(id, io.disk).unwrap_or_default();
             return None;
         }
         let has_adds = !updates.cells().groups().iter().all(is_of_rows);
@@ -139,8 +143,27 @@ fn rows_within(stamps: &Runs, id: BatchId, updates: &Updates, app: &App) -> Vec<
     let ends = (1..=all.len()).filter(|&end| updates.is_between_writes(end));
     let writes = ends.map(|end| std::mem::replace(&mut start, end)..end);
     let whole = writes.filter(|it| it.clone().all(|at| stamps.contains(id.after + 1 + at as u64)));
-    let rows = whole.flat_map(|write| &all[write]).filter(|it| it.is_of_row(app));
-    rows.filter_map(|it| RowWrite::decode(it.cell.tally, &it.cell.key)).collect()
+    whole.flat_map(|write| &all[write]).filter_map(|it| row_of(it, app)).collect()
+}
+
+/// The row write that `update` is, if it is one.
+pub(super) fn row_of(update: &Update, app: &App) -> Option<RowWrite> {
+    update.is_of_row(app).then(|| RowWrite::decode(update.cell.tally, &update.cell.key))?
+}
+
+/// Takes the row writes out of what a check claims, and returns those of keys that `caller` is sent.
+pub(super) fn take_visible_rows(
+    claimed: &mut Vec<Update>,
+    caller: &Caller,
+    state: &State,
+) -> Vec<Update> {
+    let app = &state.amendments.safe_version.app;
+    let is_sent = |row: RowWrite| {
+        app[row.table].accepts_key(&row.key)
+            && app.sends_key(&caller.claims.in_role(&caller.role), row.table, &row.key)
+    };
+    let rows = claimed.extract_if(.., |it| it.is_of_row(app));
+    rows.filter(|it| row_of(it, app).is_some_and(is_sent)).collect()
 }
 
 /// Whether a cell is no row write, or one whose columns and values `app` knows.

@@ -45,6 +45,12 @@ impl Edits {
         write
     }
 
+    /// Whether this edge has `write`, or has no more use for it.
+    pub fn has_row(&self, RowWrite { table, key, state }: &RowWrite) -> bool {
+        self.latest.has_closed(*table, key)
+            || self.latest.catalog().row_state(*table, key).covers(state)
+    }
+
     /// Whether devices are sent `write`, or never will be.
     pub fn publishes_row(&self, RowWrite { table, key, state }: &RowWrite) -> bool {
         self.latest.has_closed(*table, key)
