@@ -198,8 +198,11 @@ impl World {
     pub fn check_rows_are_fresh(&self, phone: usize, began: Millis) -> Result<()> {
         let Phone { device, folder, .. } = &self.phones[phone];
         let has_all_tracers = device.subscribed().any(|id| id == relation("tracers"));
+        let has_forms =
+            device.subscribed().any(|id| device.holder().app().table_fed_by(id).is_some());
         for effect in self.old_effects(began).filter(|_| self.mix.is_calm) {
-            let is_shown = !has_all_tracers || self.record.shows_edit(&folder.reading, effect);
+            let is_held = if let Effect::Row(_) = effect { has_forms } else { has_all_tracers };
+            let is_shown = !is_held || self.record.shows_edit(&folder.reading, effect);
             ensure!(is_shown && self.slice_shows(phone, effect), "phone {phone} misses {effect:?}");
         }
         Ok(())

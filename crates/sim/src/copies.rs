@@ -16,6 +16,7 @@ use driftwood_protocol::{
 use super::{
     days::number_of,
     record::{Claim, Effect, Told},
+    rows,
     world::World,
 };
 
@@ -99,6 +100,7 @@ impl Contents {
                 match claim.effect {
                     Effect::Adds(place, level) => is_at(place) && level == stored,
                     Effect::Reaches(place, level) => is_at(place) && level.covers(&stored),
+                    Effect::Row(digest) => digest == rows::digest(cell),
                     _ => false,
                 }
             }),

@@ -432,6 +432,7 @@ impl World {
         let mut reading =
             self.record.read(seen, |tally, key| replica.level(tally, key), Some(tracers))?;
         reading.agreed = process.edge.charter().date;
+        reading.forms = self.record.forms_at(replica);
         self.check_days_at(&process.edge, &reading).map(|()| reading)
     }
 

@@ -13,6 +13,7 @@ use super::{
     days::key_of,
     phones::{Phone, Tables},
     record::{Claim, Effect, Place, Probe, Reading},
+    rows,
     schema::{WIDEST, relation},
     world::World,
 };
@@ -102,6 +103,7 @@ impl World {
             |place| folder.reading.levels.get(&place).is_some_and(|it| *it != Level::default());
         match &claim.name {
             Some(Name::Edit(dots)) => dots.intersects(&folder.offered),
+            _ if matches!(claim.effect, Effect::Row(_)) => true,
             _ => claim.effect.place().is_some_and(is_above_zero),
         }
     }
@@ -211,6 +213,9 @@ impl World {
         let sliced = self.mix.has_slices.then(|| self.model_of_edges(number, edges)).transpose()?;
         let replica = sliced.as_ref().map_or_else(|| self.first_replica(), Ok)?;
         let Phone { device, folder, .. } = &self.phones[number];
+        if self.mix.has_rows && on_the_way.is_empty() {
+            rows::compare_forms(device, replica)?;
+        }
         let on_the_way = on_the_way.iter().map(|&claim| self.record.claims[claim].effect);
         let ceilings = raised(edges.levels.clone(), on_the_way);
         let mut ahead = BTreeSet::new();
@@ -256,6 +261,9 @@ impl World {
 /// A game reads in the columns that it was built with.
 fn compare_rows(device: &Device, replica: &Replica, id: RelationId) -> Result<()> {
     let (app, built) = (replica.app(), device.holder().app());
+    if app.table_fed_by(id).is_some() {
+        return rows::compare_feed(device, replica);
+    }
     let Some(rows) = device.holder().read(id) else { return Ok(()) };
     // A game that is ahead of its edge has columns that the edge lacks.
     let columns = built[id].columns.iter().enumerate();

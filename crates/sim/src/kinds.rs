@@ -24,6 +24,7 @@ const KINDS: &[&str] = &[
     "--slices",
     "--tokens",
     "--days",
+    "--rows",
 ];
 
 /// What `--sweep` plays `--pairs` of.
@@ -84,6 +85,19 @@ const PAIRS: &[&str] = &[
     "--days --upgrades",
     "--days --healing",
     "--days --slices",
+    "--rows --calm",
+    "--rows --absences",
+    "--rows --seals",
+    "--rows --changes",
+    "--rows --restores",
+    "--rows --double-losses",
+    "--rows --aimed 2",
+    "--rows --forks",
+    "--rows --upgrades",
+    "--rows --slow-links",
+    "--rows --healing",
+    "--rows --export",
+    "--rows --slices",
     "--tokens --upgrades",
     "--tokens --seals",
     "--slow-edges --absences",
@@ -152,6 +166,9 @@ pub(super) struct Kind {
     /// Have days of a few seconds, tallies that close them, and wrong clocks.
     #[arg(long, conflicts_with = "tokens")]
     days: bool,
+    /// Have phones and servers write the rows of one table too.
+    #[arg(long, conflicts_with = "tokens")]
+    rows: bool,
     /// Keep the shipped sizes of packs, which no simulated view reaches, and cut no download.
     #[arg(long)]
     no_packs: bool,
@@ -202,6 +219,7 @@ impl Kind {
         let mix = if self.slow_edges { mix.with_slow_edges(seed) } else { mix };
         let mix = if self.slow_links { mix.with_slow_links(seed) } else { mix };
         let mix = if self.large_summaries { mix.with_large_summaries(seed) } else { mix };
+        let mix = if self.rows { mix.with_rows(seed) } else { mix };
         let mix = if self.days { mix.with_days(seed) } else { mix };
         if self.no_packs { mix } else { mix.with_packs(seed) }
     }

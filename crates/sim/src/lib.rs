@@ -28,6 +28,7 @@ mod packs;
 mod phones;
 mod record;
 mod restores;
+mod rows;
 mod schema;
 #[cfg(test)]
 mod scripts;

@@ -36,6 +36,8 @@ pub(super) struct Mix {
     pub has_upgrades: bool,
     /// The tallies are exported, by two exporters that come and go.
     pub has_export: bool,
+    /// Phones write rows too.
+    pub has_rows: bool,
     /// How long a day lasts, if the application has days.
     pub day_ms: Option<u64>,
     /// Phones hold slices too, and their claims change.
@@ -86,6 +88,12 @@ impl Mix {
         Self { day_ms: Some(self.duration_ms / (3 + seed / 2 % 6) + 1), ..self }
     }
 
+    /// Unless it is calm, edges forget old edits within seconds. It draws nothing either.
+    pub fn with_rows(self, seed: u64) -> Self {
+        let forget_ms = if self.is_calm { self.tuning.forget_ms } else { 1000 << (seed % 6) };
+        Self { has_rows: true, tuning: Tuning { forget_ms, ..self.tuning }, ..self }
+    }
+
     /// No faults, and no clients but those that a script moves.
     pub fn quiet(edges: u16) -> Self {
         Self {
@@ -106,6 +114,7 @@ impl Mix {
             is_calm: false,
             has_upgrades: false,
             has_export: false,
+            has_rows: false,
             day_ms: None,
             has_slices: false,
             has_tokens: false,

@@ -43,7 +43,7 @@ pub(super) struct Reader {
 impl World {
     pub fn operate(&mut self) {
         let edge = self.any_edge_likely_in_doubt();
-        if self.operate_slices(edge) {
+        if self.operate_slices(edge) || self.operate_rows(edge) {
             return;
         }
         let (write, effect) = match self.rng.random_range(0..12) {

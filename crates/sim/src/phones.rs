@@ -215,7 +215,7 @@ impl World {
         if is_saved { self.check_phone(number) } else { self.relaunch(number) }.map(|()| is_saved)
     }
 
-    fn check_phone(&mut self, number: usize) -> Result<()> {
+    pub fn check_phone(&mut self, number: usize) -> Result<()> {
         self.check_new_doubts(number)?;
         self.check_days_on_phone(number)?;
         let dead = self.read_dead_dots(number)?;
@@ -229,6 +229,7 @@ impl World {
         let reading = self.record.read(dead, level, holder.read(relation("tracers")));
         let reading = reading.map(|mut it| {
             it.agreed = holder.calendar().agreed;
+            it.forms = self.record.forms_on(device);
             it
         });
         let has_reset = std::mem::replace(&mut folder.resets, device.resets()) < device.resets();
@@ -257,6 +258,7 @@ impl World {
     /// Writes a little, or syncs.
     pub fn use_phone(&mut self, number: usize) -> Result<()> {
         self.use_days(number)?;
+        self.use_rows(number)?;
         if self.use_slices(number)? {
             return Ok(());
         }
@@ -299,7 +301,7 @@ impl World {
         }
         let effects =
             Vec::from_iter(ops.iter().map(|&(tally, key, op)| self.record.allow(tally, key, op)));
-        let Phone { device, folder, identity, .. } = &mut self.phones[number];
+        let Phone { device, folder, .. } = &mut self.phones[number];
         let before = device.status().saved;
         let write = device.write(
             &mut folder.disk,
@@ -313,23 +315,36 @@ impl World {
             return self.relaunch(number);
         }
         if write.0 > before {
-            let claims = self.record.claim_together(&effects, identity.subject());
-            for (claim, update) in claims.zip(before + 1..=write.0) {
-                let (ledger, writer, seq) =
-                    device.stamp(WriteId(update)).context("the write has no stamp")?;
-                self.record.claims[claim].name =
-                    Some(Name::Update(UpdateStamp { ledger, writer, seq }));
-                // A game knows a write by its last update.
-                folder.claims.push((write, claim));
-                folder.wrote.insert(claim);
-                folder.unreflected.push((self.now, claim));
-            }
+            self.claim_on_phone(number, &effects, WriteId(before), write)?;
         }
         // Also a remove that changes nothing, since that follows from what the phone was shown.
         let told =
             ops.iter().map(|&(tally, key, op)| format!("{op:?} to {}[{key}]", WIDEST[tally].name));
         self.tell_story(format!("phone {number} writes {}", Vec::from_iter(told).join(" and ")));
         self.check_phone(number)
+    }
+
+    /// Records the `effects` of a `write` that has just been saved, after the one `before`.
+    pub fn claim_on_phone(
+        &mut self,
+        number: usize,
+        effects: &[Effect],
+        before: WriteId,
+        write: WriteId,
+    ) -> Result<()> {
+        let Phone { device, folder, identity, .. } = &mut self.phones[number];
+        let claims = self.record.claim_together(effects, identity.subject());
+        for (claim, update) in claims.zip(before.0 + 1..=write.0) {
+            let (ledger, writer, seq) =
+                device.stamp(WriteId(update)).context("the write has no stamp")?;
+            self.record.claims[claim].name =
+                Some(Name::Update(UpdateStamp { ledger, writer, seq }));
+            // A game knows a write by its last update.
+            folder.claims.push((write, claim));
+            folder.wrote.insert(claim);
+            folder.unreflected.push((self.now, claim));
+        }
+        Ok(())
     }
 
     pub fn sync(&mut self, number: usize, edge: EdgeId) -> Result<()> {

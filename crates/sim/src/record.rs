@@ -16,6 +16,7 @@ use super::{
     copies::{Copies, Name},
     days::key_of,
     operators::OPERATOR,
+    rows::{Forms, RowWrites},
     schema::{WIDEST, relation},
     spread::Spread,
 };
@@ -41,6 +42,7 @@ pub(super) struct Record {
     pub commits: BTreeSet<usize>,
     /// Tracers that someone has tried to delete.
     pub doomed: BTreeSet<i64>,
+    pub rows: RowWrites,
     probes: u32,
     far_probes: u32,
     tracers: i64,
@@ -100,6 +102,8 @@ pub(super) enum Effect {
     Reaches(Place, Level),
     Inserts(i64),
     Deletes(i64),
+    /// A phone's write to a row, with its digest.
+    Row(u64),
     /// Any other edit, or a write to a set that no edge has stamped yet.
     Other,
 }
@@ -127,6 +131,7 @@ pub(super) struct Reading {
     pub levels: BTreeMap<Place, Level>,
     /// The date by which it has closed days. Their levels are at the bottom.
     pub agreed: Option<Date>,
+    pub forms: Forms,
     tracers: BTreeSet<i64>,
     /// Tracers that this replica has shown and then dropped.
     dropped: BTreeSet<i64>,
@@ -214,6 +219,7 @@ impl Record {
         match effect {
             Effect::Inserts(id) => reading.has_tracer(id) || self.doomed.contains(&id),
             Effect::Deletes(id) => !reading.has_tracer(id),
+            Effect::Row(digest) => self.shows_row(&reading.forms, digest),
             Effect::Adds(..) | Effect::Reaches(..) | Effect::Other => true,
         }
     }
@@ -387,6 +393,7 @@ impl Reading {
     pub fn covers(&self, other: &Self) -> bool {
         self.dots.covers(&other.dots)
             && self.agreed >= other.agreed
+            && self.forms.covers(&other.forms)
             && other
                 .levels
                 .iter()
@@ -420,6 +427,8 @@ impl Reading {
             self.dots.difference(&next.dots)
         );
         ensure!(next.agreed >= self.agreed, "closed days are open again");
+        let (before, after) = (&self.forms, &next.forms);
+        ensure!(after.covers(before), "forms went back from {before:?} to {after:?}");
         for (place @ (tally, key), before) in self.levels.iter().filter(|it| !next.is_closed(*it.0))
         {
             let (name, after) = (&WIDEST[*tally].name, next.levels[place]);

@@ -18,6 +18,7 @@ pub(super) static APP: PerKind = PerKind::new(|| {
     let plain = include_str!("app.sql");
     let sql = if HAS_EXPORT.get() { export::with_exports(plain) } else { plain.into() };
     let sql = if HAS_DAYS.get() { days::with_days(&sql, HAS_EXPORT.get()) } else { sql };
+    let sql = if HAS_ROWS.get() { sql + include_str!("rows.sql") } else { sql };
     Arc::new(App::from_sql(&sql).expect("app.sql is valid"))
 });
 
@@ -31,17 +32,18 @@ thread_local! {
     /// Whether the history that this thread plays exports its tallies, which gives them other ids.
     pub(super) static HAS_EXPORT: Cell<bool> = const { Cell::new(false) };
     pub(super) static HAS_DAYS: Cell<bool> = const { Cell::new(false) };
+    pub(super) static HAS_ROWS: Cell<bool> = const { Cell::new(false) };
 }
 
 /// An application, in the form that suits this thread's history.
 pub(super) struct PerKind {
     make: fn() -> Arc<App>,
-    made: [OnceLock<Arc<App>>; 4],
+    made: [OnceLock<Arc<App>>; 8],
 }
 
 impl PerKind {
     const fn new(make: fn() -> Arc<App>) -> Self {
-        Self { make, made: [const { OnceLock::new() }; 4] }
+        Self { make, made: [const { OnceLock::new() }; 8] }
     }
 }
 
@@ -49,8 +51,9 @@ impl Deref for PerKind {
     type Target = Arc<App>;
 
     fn deref(&self) -> &Arc<App> {
-        self.made[usize::from(HAS_EXPORT.get()) + 2 * usize::from(HAS_DAYS.get())]
-            .get_or_init(self.make)
+        let kinds = [HAS_EXPORT.get(), HAS_DAYS.get(), HAS_ROWS.get()];
+        let place = kinds.into_iter().fold(0, |place, has| 2 * place + usize::from(has));
+        self.made[place].get_or_init(self.make)
     }
 }
 

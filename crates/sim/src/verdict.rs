@@ -314,6 +314,7 @@ impl World {
                     total.covers(sum) && (!is_probe || total.up & added.up != 0)
                 }
                 Effect::Reaches(place, level) => reading.levels[&place].covers(&level),
+                row @ Effect::Row(_) => self.record.shows_edit(reading, row),
                 edit => {
                     let is_merged =
                         matches!(&claim.name, Some(Name::Edit(dots)) if reading.dots.covers(dots));
@@ -339,6 +340,7 @@ impl World {
             (_, Effect::Adds(place, added)) if Probe::are_at(place) => {
                 (!blurred.contains(&place)).then(|| reading.levels[&place].up & added.up != 0)
             }
+            (_, Effect::Row(digest)) => self.record.counts_row(&reading.forms, digest),
             (Some(Name::Edit(dots)), _) => Some(reading.dots.covers(dots)),
             _ => None,
         };

@@ -22,7 +22,7 @@ use super::{
     packs::Packs,
     phones::{Attempt, OpenSync, Phone},
     record::Record,
-    schema::{HAS_DAYS, HAS_EXPORT},
+    schema::{HAS_DAYS, HAS_EXPORT, HAS_ROWS},
     slices::Models,
     sources::Ceiling,
     upgrades::Upgrades,
@@ -114,6 +114,7 @@ impl World {
     pub fn new(seed: u64, mix: Mix) -> Self {
         HAS_DAYS.set(mix.day_ms.is_some());
         HAS_EXPORT.set(mix.has_export);
+        HAS_ROWS.set(mix.has_rows);
         let zone =
             |seat: u16| if mix.has_guests { (seat / 2).min(2).to_string() } else { String::new() };
         let layout = Layout::for_domains((0..mix.edges).map(zone).collect())

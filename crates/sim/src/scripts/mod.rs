@@ -26,6 +26,7 @@ mod packs;
 mod pacts;
 mod policies;
 mod removals;
+mod rows;
 mod safe;
 mod sealed;
 mod sides;
