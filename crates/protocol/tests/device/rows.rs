@@ -456,13 +456,13 @@ fn a_hundred_edits_of_each_row_take_about_the_room_of_one() {
 fn overwritten_and_deleted_values_leave_quiet_edges_and_devices() {
     let tuning = Tuning { forget_ms: 20_000, ..Tuning::default() };
     let (mut cluster, mut ada) = (Cluster::running(APP.clone(), 3, tuning), worker("ada", "red"));
-    for edit in
-        [insert(1, "first secret"), insert(2, "second secret"), set_note(1, "public"), delete(2)]
-    {
+    ada.try_edit(0, &[insert(1, "first secret"), insert(2, "second secret")]).unwrap();
+    ada.drain(&mut cluster, 0);
+    assert!(has_text(cluster.disk(2), "secret") && has_text(&ada.disk, "secret"));
+    for edit in [set_note(1, "public"), delete(2)] {
         ada.edit(0, edit);
         ada.catch_up(&mut cluster, 0);
     }
-    assert!(has_text(cluster.disk(2), "secret") && has_text(&ada.disk, "secret"));
     cluster.run(45_000);
     assert!((0..3).all(|seat| !has_text(cluster.disk(seat), "secret")));
     cluster.now_ms += 3_600_000;
