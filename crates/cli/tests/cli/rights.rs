@@ -23,7 +23,7 @@ fn roles_of(method: &str, path: &str) -> Option<&'static [&'static str]> {
         (_, "/health" | "/ready" | "/v1/openapi.json" | "/v1/edges" | "/v1/whoami") => &ROLES,
         (_, "/v1/schema" | "/v1/digests" | "/v1/why" | "/v1/device/sync" | "/v1/threshold")
         | (_, "/v1/read" | "/v1/read-token" | "/v1/write" | "/v1/write/prepare")
-        | (_, "/v1/packs/{id}")
+        | (_, "/v1/packs/{id}" | "/v1/query")
         | (_, "/v1/write/commit" | "/v1/relations/{name}" | "/v1/relations/{name}/changes") => {
             return None;
         }
