@@ -38,7 +38,7 @@ Parameters become tokens, after the text has been cut into words.
 
 A search of 40,000 names by `ILIKE` first took 20 ms, or 33 ms when all matched. Searching for a pattern's words in place of backtracking, making no value of the lowered text, and ranking on the first key before a row is built gave 12 and 21 ms.
 Lending rows through the filter gave 11 and 17 ms. The machine was crowded for all of these, so the steps were not told apart.
-That misses the aim of 10 ms. Those builds had no link-time optimisation, which a release has.
+The aim is 10 ms. In one quiet minute the two took 5.4 and 7.6 ms, and in the next, crowded again, up to 11 and 18. None of these builds had link-time optimisation.
 
 ## What a change costs
 
