@@ -40,6 +40,11 @@ Syncs per CPU-second, with witnesses on disk, and every answer right. **Each fig
 With the core's changes of the same day, [that is 1.5 times `c662031f`](../docs/reference/performance.md#a-return). The target was 2.1.
 `mobile.toml` took 245 MB against 238, and a fourth return 1.271 MB against 1.264, in one run each. Its waits were level. Resident memory was 1 to 7 MB higher in most loads, which we have not traced.
 
+A server's safe add on an open connection took 14.5 and 7.5 ms at the median while twelve subjects kept connecting to each of three edges, and 13.4 and 16.5 ms without them, on a crowded machine.
+
+In `one-big-edge.toml`, an edge with two cores and mimalloc took 2,000 returns a second and refused none. Its p99 was 409 ms, and 167 in the second five seconds. Without mimalloc and before the core's changes, 1,800 overloaded it.
+We have not run today's build there, or eight cores.
+
 **Wrong guesses.** We expected 11 to 30% from ticks alone, as in the prototype. At 300 returns a second an edge has few wakings left to save, and at 22 it still commits in nearly every tick.
 And mimalloc's first gain came from huge pages, and from allocations that the core no longer makes.
 
