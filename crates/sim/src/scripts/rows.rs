@@ -26,3 +26,9 @@ fn fixed_seeds_keep_rows_with_their_adds_when_both_their_disks_are_lost() {
 fn fixed_seeds_show_fresh_rows_when_nothing_fails() {
     play_rows(Mix::calm);
 }
+
+#[test]
+#[should_panic(expected = "counts in part")]
+fn known_issue_a_clones_row_counts_without_its_add() {
+    play_rows(|seed| Mix::with_forks(seed).with_packs(seed));
+}
