@@ -68,6 +68,15 @@ fn watch_in_order(earlier: Write, later: Vec<Write>) -> Result<()> {
 }
 
 #[test]
+fn commits_in_order_among_every_fault_break_no_promise() {
+    let mix = |seed| Mix { has_order: true, ..Mix::draw(seed) };
+    let histories = (0..150).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    assert!(summary.paths.get("writes_in_order_judged") >= Some(&1000), "{:?}", summary.paths);
+}
+
+#[test]
 fn an_edit_in_order_overtakes_no_add() -> Result<()> {
     watch_in_order(add(0), vec![note(1)])?;
     watch_in_order(add(0), vec![note(1), add(1)])
@@ -412,4 +421,43 @@ fn known_issue_a_stamp_that_is_committed_again_in_a_second_split_brings_an_add_i
         Ok(world.note_and_count(D))
     };
     assert_ne!(story().unwrap(), (false, 2), "D shows the later write alone");
+}
+
+#[test]
+#[should_panic(expected = "notes, and")]
+fn known_issue_concurrent_writes_that_each_edit_and_add_to_one_key_show_in_part() {
+    watch_concurrent_writes().unwrap();
+}
+
+fn watch_concurrent_writes() -> Result<()> {
+    for (edges, is_prepared) in [(6, false), (12, false), (12, true)] {
+        let mut world = settled_tall(edges)?;
+        (0..5).try_for_each(|_| world.save(A, vec![add(1)]))?;
+        world.run_for(5000)?;
+        let mut requests = Vec::new();
+        for id in 0..120 {
+            let (edge, writes) = (EdgeId(id * 7 % edges), vec![note(id.into()), add(1)]);
+            let request = match is_prepared {
+                true => Request::Commit(world.prepare(edge, writes)?, Durability::Saved),
+                false => Request::Write(operator(), writes, Durability::Saved),
+            };
+            requests.push((edge, request));
+        }
+        for _ in 0..1000 {
+            if let Some((edge, request)) = requests.pop() {
+                world.call(edge, request, Call::Operator(Job::Write(Vec::new())));
+            }
+            world.run_for(5)?;
+            for edge in world.seats() {
+                let notes = world.core(edge).replica().read(relation("notes")).len();
+                let count = world.note_and_count(edge).1;
+                assert!(
+                    count >= 5 + notes,
+                    "edge {edge} of {edges} has {notes} notes, and {count}"
+                );
+            }
+        }
+        assert!(world.seats().all(|it| world.note_and_count(it) == (true, 125)));
+    }
+    Ok(())
 }
