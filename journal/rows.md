@@ -43,3 +43,15 @@ No stored form and no message between edges is new, so the storage version stays
 - A clone's write of rows alone shows at edges even if its keepers count it nowhere, and the export then lacks it. Its device has it in doubt.
 - Two inserts of one key that were made apart do not merge their columns.
 - An insert is reported as overruled if it was replaced before its device saw it in a download, even if others saw it.
+
+## Measured
+
+`driftwood`'s example `row_costs`, in the test profile, with five edges and 100 devices in one process, on a machine with a load of 30 to 45:
+
+| What | Goal | Two runs |
+|---|---|---|
+| Row writes a second, safe and read back | 10,000 | 6,500 and 6,000 |
+| A local write shows, median | 5 ms | 0.8 and 1.0 ms |
+| The same, 99th percentile | | 7 and 16 ms |
+
+So the rate is not shown. A release build on a quiet machine is still owed, as are the example's figure for metadata and the return's time before and after.
