@@ -38,6 +38,24 @@ Phones that were safe and had a list then asked other edges, 50,000 times a seco
 | Every sync ends after two or three stale lists. | A quiet cluster's syncs would no longer wait out the seconds after a fault, and a busy one would still get two or three times its requests. |
 | A sync ends once each of its edges has been silent, or parted from its ledger or edits, for 5 s. | It spares a phone 25 s in a long split, and does nothing for this. It was written, and not merged: a healing in those 25 s would no longer end the sync as current. |
 
+## 1,000 real edges
+
+One run of `27a2cc83` on 32 quiet cores: `split-light.toml --tool-cores 2 --history-steps 3 --seed 62001`, with 10 edits an hour of history. It passed, with all 4,079 returns and no wrong answer.
+The earlier figures had the full history, and other changes have come between, so no gain here belongs to one change.
+
+| | Before | Now | Target |
+|---|---|---|---|
+| An edge's CPU when calm; idle, ms/s | 18 to 19; about 9 among 200 | 13 to 18; 5.4 | idle 2 |
+| Agreement after the last fault, s | 25.7 to 32.2 | 18.6 | 10 |
+| Under half of the syncs finish after a healing, s | up to 25 | 13 | 2 |
+| The same for safe with a list | not measured | 1 | |
+| p99 until safe with a list, s | not measured | 21.8 | 2 |
+| Returns that were current at once; within 30 s | not measured | 63%; 94% | |
+| The largest edge's memory in the load, with sockets, MB | | 135, and 373 outside the load | 110 |
+
+Of 2,220 retries for "catching up", 1,965 were at edges that lacked a light phone's edits, which it does not relay, and 9 at edges that were behind. The other 246 were real phones', whose library does not say.
+There were 5,448 for lists that may be stale. In the split in two, syncs still finished unevenly, at 4 to 43 a second.
+
 ## Where an edge's time goes
 
 `perf` over 60 of 70 real edges with about 11 links each, before these changes, in per cent.
