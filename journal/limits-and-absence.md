@@ -17,6 +17,7 @@ So a key that is passed is taken out of the feed, in the way that the bound of a
 A claim or the date may choose among the keys, and an edge knows neither. So leaders are kept for each value of the columns that such a test reads. A reader takes whole groups, and the first K of a union lie among the first K of its parts.
 
 A `MAX` keeps its edition, since a game of `c662031f` asks for that one and finds the same maximum among fewer keys. One gap is left: if a file changes such a view from `MAX` to `SUM`, that game sums the few keys until its download ends.
+That was seen by hand, with one edge and 270,001 keys. The game had been sent two leaders, 5 and 7, and its link was cut after 300 KB of 1.9 MB. It then showed 12, where the maximum was 7 and the sum 270,011. A later game showed 7. Both syncs failed, and both next ones were current and right. Killing the game in its sync never showed 12, in seven tries.
 
 The random tests found two bugs in the first version. The last leader's own rise was dropped when only the tie rule read its value. And a preview for a slice ranked the keys of other readers' groups, and would have sent them.
 
