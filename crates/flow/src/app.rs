@@ -414,7 +414,10 @@ impl Relation {
                 .map(|it| format!("`{}` is {it}, which cannot hold {value}", column.name)),
         };
         if key.len() != self.key_len {
-            return format!("it has {} column(s), not {}", self.key_len, key.len());
+            let (wanted, given) = (self.key_len, key.len());
+            return format!(
+                "it has {wanted} column(s), not {given}; give a value for each key column"
+            );
         }
         let too_long =
             || format!("its text and bytes may take {} bytes in all", Self::KEY_BYTES_MAX);

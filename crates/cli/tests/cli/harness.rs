@@ -84,6 +84,12 @@ impl Desk {
         if is_settled(&first) { first } else { until(|| self.feed_once(line, input), is_settled) }
     }
 
+    /// Waits until a read is answered, which must be with the warning that it may not be current.
+    #[track_caller]
+    pub fn read_not_current(&self, line: &str) {
+        assert_says(&until(|| self.feed_once(line, ""), Result::is_ok).unwrap(), NOT_CURRENT);
+    }
+
     fn feed_once(&self, line: &str, input: &str) -> Result<String, String> {
         let mut child = self.command(line).stderr(Stdio::piped()).spawn().unwrap();
         // A command that fails may not read it all.
