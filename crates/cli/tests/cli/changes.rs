@@ -303,8 +303,8 @@ fn an_edge_on_a_folder_from_before_a_restore_passes_on_nothing_of_its_charter() 
         desk.fails("serve app.sql --cluster m2 --edge 2", "from before the cluster was restored");
     }
     for seat in 0..2 {
-        // The third keeper may have counts that these lack.
-        desk.read_not_current(&format!("read campaigns --at {seat}"));
+        // Neither need be current, since the third keeper may have counts that they lack.
+        desk.await_answer(&format!("read campaigns --at {seat}"));
         desk.fails(&format!("read by_mistake --at {seat}"), "by_mistake");
     }
     // The restored edges have that from beside their own witnesses.

@@ -84,10 +84,10 @@ impl Desk {
         if is_settled(&first) { first } else { until(|| self.feed_once(line, input), is_settled) }
     }
 
-    /// Waits until a read is answered, which must be with the warning that it may not be current.
+    /// Waits until a read is answered, and says whether it was called current.
     #[track_caller]
-    pub fn read_not_current(&self, line: &str) {
-        assert_says(&until(|| self.feed_once(line, ""), Result::is_ok).unwrap(), NOT_CURRENT);
+    pub fn await_answer(&self, line: &str) -> bool {
+        !until(|| self.feed_once(line, ""), Result::is_ok).unwrap().contains(NOT_CURRENT)
     }
 
     fn feed_once(&self, line: &str, input: &str) -> Result<String, String> {

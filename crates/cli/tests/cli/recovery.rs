@@ -293,7 +293,7 @@ fn disks_that_are_wiped_after_a_restore_are_not_taken_for_ones_from_before_it() 
     site.start(1..3);
     site.desk.run("cluster stop-waiting 1 2");
     // Only the edge that is down has the ledger's past.
-    site.desk.read_not_current("read impressions 7 --at 1");
+    assert!(!site.desk.await_answer("read impressions 7 --at 1"));
     site.desk.run("write add impressions 7 --amount 5 --at 1");
     site.start([0]);
     site.assert_counts(7, 5);
