@@ -89,6 +89,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [ticks](ticks.md): spending the wait to save CPU, one connection for a return, and what is left of its cost
 - [what-a-connection-costs](what-a-connection-costs.md): the network's thread beside the floor, cold caches, and fewer wake-ups
 - [many-machines](many-machines.md): checking a load that a thousand machines play
+- [where-the-time-goes](where-the-time-goes.md): six runs on 56 to 176 machines, of which five failed, and why
 - [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [admission-and-large-jobs](admission-and-large-jobs.md), [a-backlog-that-outran-its-keeper](a-backlog-that-outran-its-keeper.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
 - [mutants](mutants.md), [reviewing-tests](reviewing-tests.md): whether the checks can fail
 - [exact-counts-test-review](exact-counts-test-review.md): whether the tests that the counting redesign changed are as strict as before

@@ -48,11 +48,19 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 
 ## Tests that are still owed
 
+- An independent review found three checks weaker, and none is mended:
+  - `load` counts a sync that ends with a busy edge's stale list as finished, and does not require that any is current. Those syncs also shorten its waits. It should demand a current sync at every edge after the faults.
+  - The simulator compares no phone that is told "current" while any lost total is unshared. It should excuse only those totals.
+  - The test of a paused edge no longer checks its first list.
+- Two tests waited for keepers to be current after `stop-waiting`, which they may no longer say. A check agreed that both were wrong. One then stopped requiring the warning, since the check saw a race in that.
+  It also suspects that an early `stop-waiting` after `restore --all` leaves edges not current, where waiting would not.
+- The simulator's judge is wrong in `sim --seals --first-seed 77320062`: for 74 ms after a full disk is freed, `has_run` takes its edge to have been healthy all along. By reading, `currency.rs` has the same gap. Neither is mended.
+- Books and dates have new optional records, and devices have rows, all within storage version 11. By reading, a folder of `8ec66f56` opens whole, but no such folder is archived. Nobody has traced what that commit does with a later device's unsent rows.
+- The planted bugs of rows have not been played, nor has the return been timed with and without rows and the new views.
 - The judge of `sim --order` excuses an edge that is catching up, which answers no read. That was added after one history failed, whose cause was not confirmed. It judges no history with a lost disk.
 - Eleven planted bugs still survive. Most of those that were lately added or moved only compile, and have not been played.
 - A history with two lost disks, in which a list lacked a safe count, did not show again in about 1,650. It is not reproduced, and so not known to be fixed.
 - A device's write now takes a second fsync, whose cost has not been measured.
-- A new test of a healing's cost failed once detours were merged, at 6.4 whole vectors an edge where it allowed five. It was left out, and is no expected failure.
 - `an_edge_takes_no_batch_until_it_has_heard_the_rules…` went with the first cure of 29, and `a_restart_does_not_forget_that_a_bound_may_hide_adds` after the promises about splits were restated. The latest review of changed tests covered neither.
 - No check has judged these stops forced: a token adds up only for its last 64 adds; a stamp that rests on absent edits shows its adds first; devices may get the parts of a saved write apart; a copy may deliver a refused write before its ledger has heard of the refusal.
 - The replay of `c662031f`'s transcripts supplies empty answers to a check's new inquiries, so it does not show that such an edge answers them.
@@ -60,8 +68,10 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 
 ## Written, and not merged
 
-None of these has passed CI.
+These commits are in the history, with none of their changes. None has passed CI.
 
-| Branch | What | State |
+| Commit | What | State |
 |---|---|---|
-| `rows` | Devices insert, update and delete rows, from the command line and Rust, under policies | Its own tests pass, and 480 simulated histories. No SDK, export or days, and no benchmark |
+| `8fa62761` | Concurrent writes to one key show whole | Its script and 320 simulator tests pass. Its golden files are not rewritten, and it adds a stop to the promise |
+| `d9c78979` | A phone ends a sync after 5 s if only a healing could make it current | It would end syncs early in quiet clusters too. Its test was never run |
+| `0157c0f0` | mimalloc for edges | [0 to 12% faster, for 7 to 33 MB](ticks.md) |

@@ -69,7 +69,7 @@ We had rejected the own total as a prior, since it may count an earlier commit o
 
 ## What is left
 
-- **Concurrent writes to one key can show both edits and one add,** with no fault. The branch `paired-adds` has a fix, under which the script passes: each such add travels with a prior, in its batch and in answers, and the overlay shows their sum. Its golden files are not rewritten, and it has not run on real edges.
+- **Concurrent writes to one key can show both edits and one add,** with no fault. Commit `8fa62761` has a fix, under which the script passes: each such add travels with a prior, in its batch and in answers, and the overlay shows their sum. Its golden files are not rewritten, and it has not run on real edges.
   To raise the count whenever an edit first shows would need no prior, but would double the adds of a deferred stamp.
 - **A capped prior can count the stamp itself.** The edge has heard 1 and reaches no keeper, and the stamp's prior is 1. In one history both are the same plain add, and it must show 2. In the other the prior is a tied add, its total is an earlier commit of the stamp, and it must show 1.
   The edge has the same bytes in both. So only the second prior would tell them apart, and this is not forced.
