@@ -1,0 +1,1 @@
+"""Histories of rows that devices write. See ../README.md."""
