@@ -25,7 +25,7 @@ use super::{
     roll_call::RollCall,
     tree::{ClosedSlots, Entries, Node, Scope, Slot, Tree},
 };
-use crate::{Cell, Epoch, LedgerId, Storage, Ticket, Updates, batch::BatchId};
+use crate::{Cell, Epoch, LedgerId, Storage, Ticket, Updates, batch::BatchId, ranges::Runs};
 
 /// A stamp with more prior totals than this, which is 512 KB, has only those of the root.
 const PRIORS_MAX: usize = 1 << 16;
@@ -92,6 +92,18 @@ struct UnsafeLevels {
 impl OwnAdd {
     pub fn forget(&mut self, closed: &ClosedSlots) {
         closed.redirect(&mut self.slots);
+    }
+
+    /// Has it add only those of its `updates` that are under other `stamps`.
+    pub fn leave_out(&mut self, stamps: &Runs, updates: &Updates, tree: &Tree) {
+        let Self { id, slots, amounts, .. } = self;
+        amounts.fill(0);
+        for run in Runs::from(id.run()).without(stamps.iter()).iter() {
+            let places = (run.after - id.after) as usize..(run.last - id.after) as usize;
+            updates.each(places, |at, amount| {
+                amounts[at] = tree.cells.combine(slots[at]).apply(amounts[at], amount);
+            });
+        }
     }
 
     /// Lowers its priors to what reads see, so that it brings no count but its own.

@@ -13,6 +13,7 @@ use crate::{
     edge::{
         Io, State,
         edits::{Order, Permit, enclose, entwine, rests_on_overlay},
+        ledger::Ledgers,
         own_adds::Priors,
         tree::{Slot, Tree},
     },
@@ -119,7 +120,11 @@ pub(super) fn take_relayed(batch: &Batch, updates: &Updates, state: &mut State, 
     ledgers.count_waiting(batch.id, tree, io);
     ledgers.reflect(batch.id, updates, tree);
     let uncounted = add.filter(|_| !ledgers.shows_counts_of(batch.id.ledger));
-    let slots = uncounted.map(|add| own_adds.show(add, false, ledgers, tree, io));
+    let slots = uncounted.map(|mut add| {
+        // A device cuts its batches anew for each edge, so two may overlap.
+        add.leave_out(&Ledgers::overlaid_stamps(batch.id, io.disk), updates, tree);
+        own_adds.show(add, false, ledgers, tree, io)
+    });
     io.tie(is_overlaid(&slots.unwrap_or_default(), tree));
     views.refresh_for_reader();
 }

@@ -7,13 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    LedgerId, OpenError, Storage, Update, WriterId,
+    LedgerId, OpenError, Run, Storage, Update, WriterId,
     batch::BatchId,
     edge::{
         Io,
         ledger::{Book, Ledgers, Past, PendingLog},
         tree::Tree,
     },
+    ranges::Runs,
     storage::Space,
     stored,
     updates::summed,
@@ -22,7 +23,7 @@ use crate::{
 /// With more batches of one writer than this, the edge does not read them to see what they may change.
 const WEIGHED_MAX: usize = 64;
 
-/// A writer, and the end of its last overlaid batch.
+/// A writer, and the end of the overlaid batches that the record stands for.
 type Overlaid = ((LedgerId, WriterId), u64);
 
 /// A prepared stamp may come again, so it has a record of its own. A writer's other batches share one.
@@ -48,7 +49,8 @@ impl Ledgers {
     pub fn note_overlaid(&mut self, id: BatchId, is_prepared: bool, io: &mut Io) {
         let last = self.overlaid.entry((id.ledger, id.writer)).or_default();
         *last = id.last.max(*last);
-        let record = stored::encode(&((id.ledger, id.writer), *last));
+        let end = if is_prepared { id.last } else { *last };
+        let record = stored::encode(&((id.ledger, id.writer), end));
         io.disk.put(&overlaid_key(id, is_prepared), &record);
         self.expose(id, io.now, io);
     }
@@ -59,7 +61,20 @@ impl Ledgers {
 
     /// Whether the overlay has a prepared stamp, folded or not.
     pub fn was_overlaid(id: BatchId, disk: &mut dyn Storage) -> bool {
-        stored::read::<Overlaid>(&overlaid_key(id, true), "overlay", disk).is_some()
+        let record = stored::read::<Overlaid>(&overlaid_key(id, true), "overlay", disk);
+        record.is_some_and(|(_, last)| id.last <= last)
+    }
+
+    /// The stamps of a batch's writer that the overlay has from prepared or relayed batches.
+    pub fn overlaid_stamps(id: BatchId, disk: &mut dyn Storage) -> Runs {
+        let (prefix, mut stamps) = (overlaid_key(id, false), Runs::default());
+        disk.scan(&prefix, &mut |key, record| {
+            let after = key.last_chunk().filter(|_| key.len() > prefix.len());
+            if let (Some(&after), Ok((_, last))) = (after, stored::decode::<Overlaid>(record)) {
+                stamps.insert(Run { after: u64::from_be_bytes(after), last });
+            }
+        });
+        stamps
     }
 
     /// Whether this edge still holds an overlaid batch, or the layout lacks the ledger of one.
