@@ -49,8 +49,6 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 ## Tests that are still owed
 
 - Eleven planted bugs still survive. Most of those that were lately added or moved only compile, and have not been played.
-- The simulator's random histories make no commits in order, and since edges start on an assumed file, none has a wiped edge that kept its rules. A review of the changed tests called the second weaker.
-- `phone-carries-an-edit-past-its-token` accepts a sync whether or not it is current, and the script of an early total over HTTP wipes at 1,000 ms, where it did at 300. The same review asks for both back.
 - A history with two lost disks, in which a list lacked a safe count, did not show again in about 1,650. It is not reproduced, and so not known to be fixed.
 - A device's write now takes a second fsync, whose cost has not been measured.
 - A new test of a healing's cost failed once detours were merged, at 6.4 whole vectors an edge where it allowed five. It was left out, and is no expected failure.

@@ -36,6 +36,8 @@ pub(super) struct EdgeNode {
     pub disk: Disk,
     /// What its cluster file says.
     pub file: Charter,
+    /// The copy of the rules beside its witness.
+    pub rules: Option<Charter>,
     /// It has retired, and its disk has been thrown away.
     pub is_released: bool,
     /// Its disk was put in after it last said that it had handed over, so it never spoke for that one.
@@ -139,6 +141,9 @@ impl World {
         node.disk.roll_back();
         node.wakes_at = None;
         if let Some(process) = node.process.take() {
+            if !process.edge.holds_uploads() {
+                node.rules = Some(process.edge.charter().rules());
+            }
             add(&mut self.paths, process.edge.status(0).events);
         }
         self.node(edge).troubled_until = self.now + RESTART_MS;
@@ -353,9 +358,18 @@ impl World {
         if self.mix.replace_after_s.is_some() {
             charter.settings.set_replace_after_s(self.mix.replace_after_s);
         }
+        let is_recalled = |it: &&Charter| {
+            self.mix.keeps_rules && !start.vouched && it.restoration == charter.restoration
+        };
+        let rules = node.rules.as_ref().filter(is_recalled).cloned();
+        rules.iter().for_each(|it| charter.versions = it.versions.clone());
         match Edge::open_tuned(app, charter, id, start, tuning, &mut node.disk, clock) {
             Ok(mut edge) => {
                 edge.set_relay_keys(&RelayKeys::new(["the cluster's secret"]));
+                if let Some(rules) = &rules {
+                    edge.recall_rules(rules, clock, &mut node.disk);
+                    *self.paths.entry("rules_recalled").or_default() += 1;
+                }
                 // This start may have put another first version in the place of an assumed one.
                 node.version.take_if(|it| it.number == 1 && edge.has_assumed_file());
                 let (is_frozen, so_far) = (node.disk.is_full, std::mem::take(&mut node.outage));
@@ -445,6 +459,7 @@ impl World {
             "edge {id} shows {unstored:?}, which its disk lacks"
         );
         self.note_left_out(id);
+        self.check_order(&reading).with_context(|| format!("edge {id}"))?;
         self.check_shows_only_what_has_spread(id, &reading)
             .with_context(|| format!("edge {id}"))?;
         let now = self.now;

@@ -24,6 +24,7 @@ const KINDS: &[&str] = &[
     "--slices",
     "--tokens",
     "--days",
+    "--order",
 ];
 
 /// What `--sweep` plays `--pairs` of.
@@ -146,6 +147,9 @@ pub(super) struct Kind {
     /// Set `replace-after` to a few seconds, and have edges, racks and pairs of keepers silent for longer.
     #[arg(long, conflicts_with_all = ["calm", "absences", "seals", "restores"])]
     healing: bool,
+    /// Commit each stamp with a read token, and check that no edge shows it without what that stands for.
+    #[arg(long)]
+    order: bool,
     /// Export the tallies, with two exporters that are killed and stay away.
     #[arg(long)]
     export: bool,
@@ -194,6 +198,7 @@ impl Kind {
             has_upgrades: self.upgrades,
             has_tokens: self.tokens,
             has_export: self.export,
+            has_order: self.order,
             ..mix
         };
         let mix = if self.waves { mix.with_waves(seed) } else { mix };

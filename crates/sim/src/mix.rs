@@ -44,6 +44,10 @@ pub(super) struct Mix {
     pub has_tokens: bool,
     /// Games are shipped before any edge has their file, even without tokens.
     pub has_early_games: bool,
+    /// Each stamp is committed with the reader's token.
+    pub has_order: bool,
+    /// An edge that loses its disk keeps the rules that are beside its witness.
+    pub keeps_rules: bool,
     /// Disks are slow, edges starved and links late.
     pub has_slow_edges: bool,
     /// Keepers are away for long, and in the end one is gone for good.
@@ -110,6 +114,8 @@ impl Mix {
             has_slices: false,
             has_tokens: false,
             has_early_games: false,
+            has_order: false,
+            keeps_rules: false,
             has_slow_edges: false,
             has_absences: false,
             has_a_seal: false,
@@ -334,6 +340,7 @@ impl Mix {
             ..Self::quiet(edges)
         };
         mix.has_slow_edges = rng.random_bool(0.25);
+        mix.keeps_rules = rng.random_bool(0.5);
         mix.tuning.lone_bytes = mix.tuning.log_bytes / 10;
         mix.tuning.piece_bytes = mix.tuning.piece_bytes.min(mix.tuning.page_bytes);
         mix

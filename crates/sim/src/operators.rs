@@ -24,6 +24,8 @@ pub(super) enum Job {
     Prepare(Vec<usize>),
     /// With how many more times to send it.
     Commit(Vec<usize>, Box<Stamp>, u32),
+    /// The same, once this edge has reached the write's token.
+    Reach(EdgeId, Vec<usize>, Box<Stamp>, u32),
     /// A new SQL file. Nobody waits for it.
     Apply,
     /// With the number of reads before it.
@@ -192,16 +194,62 @@ impl World {
         // Commits are repeated whatever the answer, and late ones race with deletes.
         let (claims, stamp, repeats) = match (job, response) {
             (Job::Prepare(claims), Some(Ok(Response::Prepared(stamp)))) => {
+                if self.mix.has_order {
+                    let Reader { token, reading, .. } = &self.reader;
+                    self.record.follows.insert(claims[0], (token.clone(), reading.clone()));
+                }
                 (claims, stamp.into(), self.rng.random_range(0..3))
             }
-            (Job::Commit(claims, stamp, repeats @ 1..), _) => (claims, stamp, repeats - 1),
+            (Job::Reach(edge, claims, stamp, repeats), Some(Ok(_))) => {
+                return self.send_commit(edge, claims, stamp, repeats);
+            }
+            (
+                Job::Commit(claims, stamp, repeats @ 1..)
+                | Job::Reach(_, claims, stamp, repeats @ 1..),
+                _,
+            ) => (claims, stamp, repeats - 1),
             (Job::Script(script), response) => return Ok(script.send(response)?),
             _ => return Ok(()),
         };
         if self.now < self.mix.duration_ms {
-            let (edge, wanted) = (self.any_edge(), self.any_durability());
-            let request = Request::Commit(Stamp::decode(&stamp.encode())?, wanted);
-            self.call(edge, request, Call::Operator(Job::Commit(claims, stamp, repeats)));
+            let edge = self.any_edge();
+            let Some((token, _)) = self.record.follows.get(&claims[0]) else {
+                return self.send_commit(edge, claims, stamp, repeats);
+            };
+            let request = Request::Reach(token.clone());
+            self.call(edge, request, Call::Operator(Job::Reach(edge, claims, stamp, repeats)));
+        }
+        Ok(())
+    }
+
+    fn send_commit(
+        &mut self,
+        edge: EdgeId,
+        claims: Vec<usize>,
+        stamp: Box<Stamp>,
+        repeats: u32,
+    ) -> Result<()> {
+        let token = self.record.follows.get(&claims[0]).map(|it| &it.0);
+        let sent = token.into_iter().fold(Stamp::decode(&stamp.encode())?, Stamp::after);
+        let request = Request::Commit(sent, self.any_durability());
+        self.call(edge, request, Call::Operator(Job::Commit(claims, stamp, repeats)));
+        Ok(())
+    }
+
+    /// An edge that shows a tracer which was written in order shows all that its token stands for, unless that may be lost.
+    pub fn check_order(&mut self, reading: &Reading) -> Result<()> {
+        for (&first, (_, earlier)) in
+            self.record.follows.iter().filter(|_| self.record.disks_lost == 0)
+        {
+            if let Effect::Inserts(id) = self.record.claims[first].effect
+                && reading.has_tracer(id)
+            {
+                ensure!(
+                    reading.covers(earlier),
+                    "tracer {id} shows without what its token stands for"
+                );
+                *self.paths.entry("writes_in_order_judged").or_default() += 1;
+            }
         }
         Ok(())
     }

@@ -39,6 +39,8 @@ pub(super) struct Record {
     pub prepares: BTreeMap<RequestId, usize>,
     /// The first claim of each prepared write that has been sent to be committed.
     pub commits: BTreeSet<usize>,
+    /// For the first claim of each write in order: the token of its commits, and what that stands for.
+    pub follows: BTreeMap<usize, (driftwood_protocol::ReadToken, Reading)>,
     /// Tracers that someone has tried to delete.
     pub doomed: BTreeSet<i64>,
     probes: u32,

@@ -401,14 +401,16 @@ fn a_phone_ends_equal_though_its_add_passed_a_total_before_that_was_lost() -> Re
 
 #[test]
 fn a_client_over_http_does_not_wait_for_the_report_of_an_early_total() -> Result<()> {
-    for (edge, is_lost) in [(A, false), (A, true), (F, false), (F, true)] {
+    let waits = [(A, 300), (F, 300), (F, 1000)];
+    for ((edge, wait_ms), is_lost) in waits.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let (mut world, holders, away) = with_a_total_ahead_of_its_report()?;
         let stamp = world.prepare_add(A, 3)?;
         let commit = Request::Commit(stamp.stamp, Durability::Safe);
         world.call(edge, commit, Call::Operator(Job::Write(vec![stamp.claim])));
+        world.run_for(wait_ms)?;
         // F may first try a keeper whose link has only just come back.
-        world.run_for(if edge == F { 1000 } else { 300 })?;
-        assert_eq!(world.record.claims[stamp.claim].told, Told::Safe, "at {edge:?}");
+        let told = world.record.claims[stamp.claim].told;
+        assert!(told == Told::Safe || (edge, wait_ms) == (F, 300), "{told:?} at {edge:?}");
         holders.iter().filter(|_| is_lost).for_each(|&edge| world.wipe(edge));
         world.network.mend(&away);
         world.run_for(20_000)?;

@@ -98,6 +98,7 @@ fn fixed_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "members_taken_back",
         "parcels_received",
         "read_tokens_reached",
+        "rules_recalled",
         "safe_edits_recovered",
         "safe_writes_checked",
         "tables_checkpointed",

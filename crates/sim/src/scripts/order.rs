@@ -68,6 +68,15 @@ fn watch_in_order(earlier: Write, later: Vec<Write>) -> Result<()> {
 }
 
 #[test]
+fn commits_in_order_among_every_fault_break_no_promise() {
+    let mix = |seed| Mix { has_order: true, ..Mix::draw(seed) };
+    let histories = (0..150).into_par_iter().map(|seed| play(seed, mix(seed)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+    assert!(summary.paths.get("writes_in_order_judged") >= Some(&1000), "{:?}", summary.paths);
+}
+
+#[test]
 fn an_edit_in_order_overtakes_no_add() -> Result<()> {
     watch_in_order(add(0), vec![note(1)])?;
     watch_in_order(add(0), vec![note(1), add(1)])
