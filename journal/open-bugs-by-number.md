@@ -48,6 +48,7 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 
 ## Tests that are still owed
 
+- The judge of `sim --order` excuses an edge that is catching up, which answers no read. That was added after one history failed, whose cause was not confirmed. It judges no history with a lost disk.
 - Eleven planted bugs still survive. Most of those that were lately added or moved only compile, and have not been played.
 - A history with two lost disks, in which a list lacked a safe count, did not show again in about 1,650. It is not reproduced, and so not known to be fixed.
 - A device's write now takes a second fsync, whose cost has not been measured.

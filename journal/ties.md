@@ -57,6 +57,22 @@ A tie says that an edge has counted a write. But a total that it has only heard 
 - A keeper met the listed token by such a total, and counted the batch under it. It now waits for the tie, whose answer has the committing edge's total, or for the missing batches.
 - A keeper that committed the write showed its hidden add in the overlay, and sent the edit without that. It now takes a tie that needs bounds, as a carrier already did.
 
+## Concurrent writes to one key
+
+Two peers each have one write that edits and adds, and a total that counts it. Their receiver showed both edits and one add. That needs no fault: in a tall tree, a sum of two ledgers comes from an edge of each.
+
+Each such add now has a prior, as in a token, and an edge keeps those of the last five seconds. Where the least prior and the amounts exceed its total, the overlay shows that.
+
+| Option | Why not, or why |
+|---|---|
+| Raise the count by the adds whenever an edit first shows | It needs no prior. But a deferred stamp or an edge of `c662031f` shows the adds first, and they would then double for good. |
+| Refuse a total from a peer that lacks one of this edge's ties | Two such peers wait for each other, and under load none ever has them all. |
+| Put the priors in the edit | Its form is frozen. |
+| Tell the keepers in a message of its own | Built first. Among 12 edges the script still found 14 edits with 13 adds. We think that a keeper had passed an edit on before that message was taken. |
+| **In the batch, as a permit with no dots, and in answers** | Chosen. The script's 360 writes show whole at every edge, every 5 ms. `c662031f` ignores such a permit, by reading. |
+
+An edge forgets the priors when it restarts, a write of over 64 keys has none, and devices are sent no bounds. None of those is forced. The cost under load has not been measured.
+
 ## A stamp's priors
 
 They can count a tied add, which a cut-off edge then showed without its token. A stamp now names its edge's ties, where it had a set of edits that no release reads. An edge that lacks one caps the priors at its own totals.

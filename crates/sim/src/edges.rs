@@ -459,7 +459,10 @@ impl World {
             "edge {id} shows {unstored:?}, which its disk lacks"
         );
         self.note_left_out(id);
-        self.check_order(&reading).with_context(|| format!("edge {id}"))?;
+        // An edge that is catching up answers no read.
+        if self.edge(id).is_some_and(|it| !it.is_catching_up()) {
+            self.check_order(&reading).with_context(|| format!("edge {id}"))?;
+        }
         self.check_shows_only_what_has_spread(id, &reading)
             .with_context(|| format!("edge {id}"))?;
         let now = self.now;

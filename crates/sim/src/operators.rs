@@ -246,7 +246,15 @@ impl World {
             {
                 ensure!(
                     reading.covers(earlier),
-                    "tracer {id} shows without what its token stands for"
+                    "tracer {id} shows without {:?} or {:?} of its token",
+                    earlier.dots.difference(&reading.dots),
+                    Vec::from_iter(
+                        earlier
+                            .levels
+                            .iter()
+                            .filter(|it| reading.level(*it.0) != *it.1)
+                            .map(|it| (it, reading.level(*it.0)))
+                    )
                 );
                 *self.paths.entry("writes_in_order_judged").or_default() += 1;
             }

@@ -510,6 +510,7 @@ impl CatchUp {
             state.amendments.confirm_restore(io.disk);
         }
         state.tree.hear(&answer.totals, io.disk);
+        state.paired.note(answer.paired_adds.take().unwrap_or_default());
         // A bound may hide this side's adds, so it goes only where it is needed.
         let skips_bounds = peer.is_asked_for_edits
             && answer.after_bounds.is_empty()
@@ -653,6 +654,7 @@ pub(super) fn answer(
     let forebears = state.incarnation_history.forebears();
     let recent = forebears.abridged().filter(|_| !ask.wants_all_forebears);
     let after_counts = state.edits.missing_after_counts(&ask.edits);
+    let paired_adds = state.paired.among(&state.edits.lacked_by(&ask.edits));
     let mut answer = Answer {
         nonce: ask.nonce,
         disk_incarnation: identity.disk_incarnation(),
@@ -663,6 +665,7 @@ pub(super) fn answer(
         after_bounds: state.edits.after_bounds.among(&after_counts),
         after_counts,
         ties: ties.into(),
+        paired_adds: (!paired_adds.is_empty()).then(|| paired_adds.into()),
         totals: Vec::new(),
         bounds: Bounds::default(),
         roll_call: state.roll_call.stage(),

@@ -271,6 +271,8 @@ pub(super) struct Answer {
     pub after_bounds: DotSet,
     /// The sender's [ties](super::links::Ties) that the asker has not confirmed.
     pub ties: Box<DotSet>,
+    /// The [adds](super::paired) that go with the `edits`.
+    pub paired_adds: Option<Box<[super::paired::PairedAdd]>>,
     pub totals: Vec<(Node, Entries)>,
     /// What the sender's reads see beyond those.
     pub bounds: Bounds,

@@ -27,6 +27,7 @@ mod message;
 mod outage;
 mod outdated;
 mod own_adds;
+mod paired;
 mod put_off;
 mod quorum;
 mod read_token;
@@ -211,6 +212,7 @@ impl Edge {
             ledgers,
             tree,
             own_adds,
+            paired: Default::default(),
             views,
             edits,
             amendments,

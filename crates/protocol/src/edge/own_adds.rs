@@ -17,11 +17,13 @@
 use std::collections::VecDeque;
 
 use driftwood_flow::Combine;
+use driftwood_lattice::Dot;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Io,
     ledger::{Ledgers, Standpoint},
+    paired::PairedAdd,
     roll_call::RollCall,
     tree::{ClosedSlots, Entries, Node, Scope, Slot, Tree},
 };
@@ -111,6 +113,28 @@ impl OwnAdd {
             .filter(|&(_, &slot)| tree.cells.combine(slot) == Combine::Sum)
             .map(|it| it.0)
             .collect()
+    }
+
+    /// The same, as the adds of the edit that begins with this dot. No prior is above what reads see.
+    pub fn paired(
+        &self,
+        edit: Dot,
+        updates: &Updates,
+        priors: &Priors,
+        tree: &Tree,
+    ) -> Vec<PairedAdd> {
+        let priors = priors.in_scope(Scope::All, self.id.ledger, self.slots.len(), tree);
+        let add = |(at, cell): (usize, Cell)| {
+            let (slot, amount) = (self.slots[at], self.amounts[at]);
+            let prior = priors[at].min(tree.shown_at(slot));
+            (tree.cells.combine(slot) == Combine::Sum).then_some(PairedAdd {
+                edit,
+                cell,
+                prior,
+                amount,
+            })
+        };
+        updates.cells().iter().enumerate().filter_map(add).collect()
     }
 
     /// The level that it gives to each of its cells that merge by max.

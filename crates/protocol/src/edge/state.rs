@@ -7,6 +7,7 @@ use super::{
     incarnation_history::{Extent, IncarnationHistory, Revision},
     ledger::Ledgers,
     own_adds::OwnAdds,
+    paired::PairedAdds,
     quorum::Quorum,
     roll_call::RollCall,
     tree::Tree,
@@ -20,6 +21,7 @@ pub(super) struct State {
     pub ledgers: Ledgers,
     pub tree: Tree,
     pub own_adds: OwnAdds,
+    pub paired: PairedAdds,
     pub views: Views,
     /// The tables, and the replicas whose views readers and devices see.
     pub edits: Edits,

@@ -4,6 +4,7 @@ use super::{
     Counts, Edge, Io, Links, Millis, Output, State,
     clients::{Freshness, Unjudged},
     ledger::Standpoint,
+    paired::PairedAdds,
     tree::Step,
     tuning::{DOZE_MS, PACKET_GAP_MAX_MS, SILENCE_MS},
 };
@@ -152,6 +153,7 @@ impl Edge {
         edits.safe.on_round();
         views.on_round();
         ledgers.merge_lone(|it| self.identity.writes_as(it), tree, io);
+        self.state.paired.on_round();
     }
 
     /// Does the same whenever a wave of reports reaches another level of the tree.
@@ -264,6 +266,7 @@ impl Edge {
     /// Runs new edits and totals through the views.
     fn derive(&mut self, turn: &mut Turn) -> Option<Output> {
         let io = &mut turn.io(&mut self.links, &mut self.counts);
+        PairedAdds::show(&mut self.state, io);
         let State { ledgers, tree, own_adds, views, edits, .. } = &mut self.state;
         own_adds.release_levels(ledgers, tree, io.disk);
         if self.currency.poll(edits.safe.catalog().seen(), io.now) {

@@ -112,7 +112,8 @@ fn is_due(id: BatchId, enclosure: &Enclosure, state: &mut State, io: &mut Io) ->
 
 fn release(id: BatchId, grounds: Grounds, state: &mut State, io: &mut Io) {
     let Some(enclosure) = load(id, io) else { return };
-    let State { edits, ledgers, tree, views, .. } = state;
+    let State { edits, ledgers, tree, views, paired, .. } = state;
+    paired.note_enclosed(&enclosure, tree);
     let ties = enclosure.ties();
     let is_tied = !ties.is_empty() && io.links.ties.own().covers(&ties);
     let is_on_overlay = enclosure.permits.iter().any(|it| rests_on_overlay(Some(&it.levels), tree));

@@ -422,3 +422,37 @@ fn known_issue_a_stamp_that_is_committed_again_in_a_second_split_brings_an_add_i
     };
     assert_ne!(story().unwrap(), (false, 2), "D shows the later write alone");
 }
+
+#[test]
+fn concurrent_writes_that_each_edit_and_add_to_one_key_show_whole() -> Result<()> {
+    for (edges, is_prepared) in [(6, false), (12, false), (12, true)] {
+        let mut world = settled_tall(edges)?;
+        (0..5).try_for_each(|_| world.save(A, vec![add(1)]))?;
+        world.run_for(5000)?;
+        let mut requests = Vec::new();
+        for id in 0..120 {
+            let (edge, writes) = (EdgeId(id * 7 % edges), vec![note(id.into()), add(1)]);
+            let request = match is_prepared {
+                true => Request::Commit(world.prepare(edge, writes)?, Durability::Saved),
+                false => Request::Write(operator(), writes, Durability::Saved),
+            };
+            requests.push((edge, request));
+        }
+        for _ in 0..1000 {
+            if let Some((edge, request)) = requests.pop() {
+                world.call(edge, request, Call::Operator(Job::Write(Vec::new())));
+            }
+            world.run_for(5)?;
+            for edge in world.seats() {
+                let notes = world.core(edge).replica().read(relation("notes")).len();
+                let count = world.note_and_count(edge).1;
+                assert!(
+                    count >= 5 + notes,
+                    "edge {edge} of {edges} has {notes} notes, and {count}"
+                );
+            }
+        }
+        assert!(world.seats().all(|it| world.note_and_count(it) == (true, 125)));
+    }
+    Ok(())
+}

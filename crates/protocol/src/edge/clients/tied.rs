@@ -14,6 +14,7 @@ use crate::{
         Io, State,
         edits::{Order, Permit, enclose, entwine, rests_on_overlay},
         own_adds::Priors,
+        paired::PairedAdd,
         tree::{Slot, Tree},
     },
 };
@@ -107,6 +108,16 @@ impl Unshown {
     pub fn show(self, state: &mut State, io: &mut Io) {
         io.links.ties.take(&DotSet::from_iter([self.tie]), io.disk);
         state.edits.commit(self.edit, self.bytes, &self.rests_on, io);
+    }
+}
+
+/// Notes the `adds` of a write that has an edit too, and puts their priors into its `batch`.
+pub(super) fn pair(adds: Vec<PairedAdd>, batch: &mut Batch, state: &mut State) {
+    let (State { ledgers, paired, .. }, ledger) = (state, batch.id.ledger);
+    // A seal may count such a ledger's adds on top of its summary, and a bound would hide them.
+    if !adds.is_empty() && ledgers.can_count(ledger) && !ledgers.may_have_lost_past(ledger) {
+        Permit::enclose_priors(adds.iter().map(|it| (it.cell.clone(), it.prior)).collect(), batch);
+        paired.note(adds);
     }
 }
 

@@ -13,7 +13,7 @@ use super::{
     delivery::{Delivery, Reflection},
     pace::{Pace, Price},
     reach,
-    tied::{Tied, Unshown, is_overlaid},
+    tied::{Tied, Unshown, is_overlaid, pair},
 };
 use crate::{
     Caller, Cell, Durability, EdgeId, Epoch, Millis, ReadToken, Refusal, Response, Stamp, Update,
@@ -125,10 +125,12 @@ pub(super) fn stamp(
         let (writer, base) = (identity.stream_to(home), identity.stream.mark);
         identity.stream.mark = packed.end(base);
         let batch = Batch::stamp(home, writer, base, &packed, body)?;
-        if commit == Commit::PerhapsLater {
+        if commit == Commit::PerhapsLater || stamp.edit.is_some() {
             let epoch = restoration(state);
             stamp.priors =
                 Priors::take(home, &packed, epoch, &mut state.ledgers, &mut state.tree, io);
+        }
+        if commit == Commit::PerhapsLater {
             stamp.ties = abridge(io.links.ties.own().clone(), Stamp::TIES_BYTES_MAX);
             let disks = state.roll_call.disk_incarnations();
             let keepers = state.amendments.charter.layout.keepers(home).iter();
@@ -355,9 +357,9 @@ impl OpenWrite {
         }
         // A stamp of storage version 6 or earlier names the cluster's disks in place of its restoration.
         let priors = stamp.priors.within([restoration(state), state.roll_call.disks()]);
-        let priors = (commit == Commit::PerhapsLater).then_some(&priors);
+        let prepared = (commit == Commit::PerhapsLater).then_some(&priors);
         let mut add = (stamp.batch.as_ref())
-            .and_then(|batch| state.own_adds.begin(batch.id, &updates, priors, &mut state.tree));
+            .and_then(|batch| state.own_adds.begin(batch.id, &updates, prepared, &mut state.tree));
         if let Some(add) = &mut add {
             add.may_outlive_priors = may_outlive_priors;
             // Its priors may count a tied write, which must not show here without what that follows.
@@ -365,8 +367,14 @@ impl OpenWrite {
                 add.cap_priors(&state.tree);
             }
         }
-        let amounts = add.as_ref().filter(|_| updates.cells().len() <= ReadToken::LEVELS_MAX);
-        let amounts = amounts.map(|it| it.sums(&updates, &state.tree)).unwrap_or_default();
+        let narrow = add.as_ref().filter(|_| updates.cells().len() <= ReadToken::LEVELS_MAX);
+        if let (Some(add), Some(edit), Some(batch)) =
+            (narrow, own_dots.iter().next(), &mut stamp.batch)
+            && !may_outlive_priors
+        {
+            pair(add.paired(edit, &updates, &priors, &state.tree), batch, state);
+        }
+        let amounts = narrow.map(|it| it.sums(&updates, &state.tree)).unwrap_or_default();
         let delivery = stamp
             .batch
             .map(|batch| Delivery::start(*batch, &updates, Reflection::Counts, state, io));

@@ -78,7 +78,7 @@ impl Edits {
         tree: &Tree,
         io: &mut Io,
     ) -> Result<(), WireError> {
-        for EnclosedEdit { bytes, dots, rests_on } in edits {
+        for EnclosedEdit { bytes, dots, rests_on, .. } in edits {
             io.note("edits_enclosed_in_batches");
             if rests_on.intersects(&dots) && !self.seen().covers(&dots) {
                 let levels = permits.iter().find(|it| it.dots == dots).map(|it| &it.levels);

@@ -35,12 +35,23 @@ pub(in crate::edge) struct Permit {
     pub ties: DotSet,
 }
 
+/// In place of a hash, it marks a permit that is none: it has the [priors](crate::edge::paired) of the edit before it.
+const HAS_PRIORS: u32 = 1;
+
 impl Permit {
     /// It takes the form of a write with no edit and no stamps, which earlier releases pass on.
     pub fn enclose_in(&self, batch: &mut Batch) {
+        self.enclose_as(0, batch);
+    }
+
+    /// Release `c662031f` ignores a permit with no dots.
+    pub fn enclose_priors(levels: BTreeMap<Cell, u64>, batch: &mut Batch) {
+        Self { levels, ..Self::default() }.enclose_as(HAS_PRIORS, batch);
+    }
+
+    fn enclose_as(&self, chain: u32, batch: &mut Batch) {
         let stamps = BatchId::first_of(LedgerId(0)).stamps();
-        let adds =
-            Adds { stamps, chain: 0, body: stored::encode(self), rests_on: self.ties.clone() };
+        let adds = Adds { stamps, chain, body: stored::encode(self), rests_on: self.ties.clone() };
         let empty = with_adds(&adds, &stored::encode(&Catalog::default()));
         batch.edits = [batch.edits.clone(), enclose(&empty, &DotSet::new())].concat().into();
     }
@@ -50,6 +61,7 @@ pub(in crate::edge) struct EnclosedEdit {
     pub bytes: Bytes,
     pub dots: DotSet,
     pub rests_on: DotSet,
+    pub priors: BTreeMap<Cell, u64>,
 }
 
 /// A batch's [`edits`](Batch::edits), decoded. One that was merged has those of several writes.
@@ -86,12 +98,21 @@ impl Enclosure {
         while !enclosed.is_empty() {
             let (part, rest) = split_part(enclosed)?;
             match part {
+                Part::Permit(Adds { chain: HAS_PRIORS, body, .. }) => {
+                    let edit = enclosure.edits.last_mut().ok_or(WireError::Malformed)?;
+                    edit.priors = stored::decode::<Permit>(&body)?.levels;
+                }
                 Part::Permit(Adds { body, rests_on: ties, .. }) => {
                     enclosure.permits.push(Permit { ties, ..stored::decode(&body)? })
                 }
                 Part::Edit(bytes, rests_on) => {
                     let dots = decode_unchecked(&bytes)?.seen().clone();
-                    enclosure.edits.push(EnclosedEdit { bytes, dots, rests_on });
+                    enclosure.edits.push(EnclosedEdit {
+                        bytes,
+                        dots,
+                        rests_on,
+                        priors: BTreeMap::new(),
+                    });
                 }
             }
             enclosed = rest;

@@ -121,6 +121,10 @@ impl Edits {
         8 * self.tuning.page_bytes
     }
 
+    pub fn lacked_by(&self, theirs: &Holdings) -> DotSet {
+        self.seen().difference(&theirs.seen)
+    }
+
     /// Those of the edits that a peer lacks which [follow counts](super::order).
     pub fn missing_after_counts(&self, theirs: &Holdings) -> DotSet {
         self.after_counts.among(self.seen()).difference(&theirs.seen)
@@ -128,7 +132,7 @@ impl Edits {
 
     /// The peer `is_tied` if it may lack a tie, and so the totals that go with any of the edits.
     pub fn missing(&self, theirs: &Holdings, is_tied: bool, io: &mut Io) -> Portion {
-        let lacking = self.seen().difference(&theirs.seen);
+        let lacking = self.lacked_by(theirs);
         let found = self.log.find(&lacking, self.transfer_page_bytes(), io.disk);
         // A page of logged edits shows at once, and totals come only with the last.
         let may_page = || !is_tied && self.after_counts.among(&lacking).is_empty();

@@ -61,15 +61,18 @@ impl Adds {
         for Add { cell, prior, amount, .. } in &self.0 {
             by_cell.entry(cell).or_default().push([*prior, *amount].map(u64::from_le_bytes));
         }
-        let sum = |(cell, mut adds): (&Cell, Vec<[u64; 2]>)| {
-            // The best group for a least prior has every add whose prior is no lower.
-            adds.sort_by(|a, b| b.cmp(a));
-            let bounds = adds.iter().scan(0_u64, |amounts, &[prior, amount]| {
-                *amounts = amounts.saturating_add(amount);
-                Some(prior.saturating_add(*amounts))
-            });
-            Some((cell.clone(), bounds.skip(1).max()?))
-        };
+        let sum = |(cell, adds): (&Cell, _)| Some((cell.clone(), sum_of_adds(adds)?));
         by_cell.into_iter().filter_map(sum).collect()
     }
+}
+
+/// What several `adds` to one cell must come to. Each is its prior and its amount.
+pub(in crate::edge) fn sum_of_adds(mut adds: Vec<[u64; 2]>) -> Option<u64> {
+    // The best group for a least prior has every add whose prior is no lower.
+    adds.sort_by(|a, b| b.cmp(a));
+    let bounds = adds.iter().scan(0_u64, |amounts, &[prior, amount]| {
+        *amounts = amounts.saturating_add(amount);
+        Some(prior.saturating_add(*amounts))
+    });
+    bounds.skip(1).max()
 }

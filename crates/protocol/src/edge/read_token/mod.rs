@@ -5,6 +5,7 @@ mod adds;
 use std::collections::BTreeMap;
 
 pub(crate) use adds::Adds;
+pub(super) use adds::sum_of_adds;
 use bytes::Bytes;
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};

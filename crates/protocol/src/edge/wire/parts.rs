@@ -42,6 +42,7 @@ fields!(Answer => proto::Answer {
     ledgers, roll_call: needed, disk_incarnations: maybe_opaque, credit: needed, is_caught_up,
     vouches, absences, carried, has_third_copies, next_carried, summaries,
     after_counts: defaulted, after_bounds: defaulted, ties: defaulted, lasting_notes,
+    paired_adds: maybe_opaque,
 } unused { proofs });
 fields!(Revision => proto::Revision { disk_incarnation, number });
 fields!(Credit => proto::Credit { hops, is_founding });
