@@ -90,7 +90,7 @@ impl Edge {
     }
 
     /// Whether it lacks old writes and is running late itself, as when it is short of CPU. Its shell
-    /// must then refuse new reads, since a peer can give fresh ones.
+    /// must then refuse new reads, and it gives devices no lists, since a peer can give fresh ones.
     pub fn cannot_keep_up(&self, now: Millis) -> bool {
         self.lag.is_running_late(now) && self.lacks_old_writes(now)
     }
@@ -295,8 +295,8 @@ impl Edge {
     fn reply(&mut self, has_missed_writes: bool, turn: &mut Turn) -> Vec<Output> {
         let (now, is_cut_off) = (turn.now, self.is_cut_off(turn.now));
         let may_be_stale = !self.is_current(now);
+        let is_behind = has_missed_writes || self.cannot_keep_up(now);
         let Self { identity, state, neighbours, catch_up, clients, .. } = self;
-        let is_behind = has_missed_writes || self.lag.is_running_late(now);
         let is_starting = may_be_stale && self.currency.is_starting(&self.links, now);
         let hears_no_member = self.opened_at + SILENCE_MS <= now
             && !neighbours.members.iter().any(|&member| self.links.is_heard(member, now));

@@ -88,7 +88,7 @@ fn a_read_of_one_key_finds_each_batch_that_its_edge_has_safe_or_not() {
 }
 
 #[test]
-fn an_edge_that_was_paused_gives_no_list_until_it_has_what_it_missed() {
+fn an_edge_that_was_paused_calls_no_list_current_until_it_has_what_it_missed() {
     let (mut cluster, mut phone) = (Cluster::new(5), Phone::new("a"));
     cluster.set_campaign(1, 10);
     cluster.paused.insert(1);
@@ -99,22 +99,21 @@ fn an_edge_that_was_paused_gives_no_list_until_it_has_what_it_missed() {
     cluster.run(6_000);
 
     cluster.paused.clear();
-    assert!(!phone.sync(&mut cluster, 1).current && phone.ids("ads").is_empty());
+    assert!(!phone.sync(&mut cluster, 1).current);
     assert!(sync_until_current(&mut phone, &mut cluster, 1) < 4_000);
     assert_eq!(phone.ids("ads"), [2]);
 }
 
 #[test]
-#[should_panic(expected = "it gives no list")]
-fn known_issue_an_edge_gives_no_list_just_after_a_pause() {
+fn an_edge_gives_its_list_just_after_a_pause() {
     let (mut cluster, mut phone) = (Cluster::new(3), Phone::new("a"));
     cluster.set_campaign(1, 10);
     cluster.run(2_000);
     cluster.paused.insert(1);
     cluster.run(6_000);
     cluster.paused.clear();
-    phone.sync(&mut cluster, 1);
-    assert_eq!(phone.ids("ads"), [1], "it gives no list");
+    assert!(!phone.sync(&mut cluster, 1).current);
+    assert_eq!(phone.ids("ads"), [1]);
 }
 
 #[test]
