@@ -300,7 +300,9 @@ impl Inbox {
                 let patient = if is_ticking { Priority::ROUND_TRIP } else { Priority::NONE };
                 (Lane::Bulk, now_if(label.priority > patient))
             }
-            Event::Message(_, message, ..) if Edge::is_routine(message) => {
+            Event::Message(_, message, label, _)
+                if label.priority == Priority::NONE && Edge::is_routine(message) =>
+            {
                 (Lane::Other, Urgency::Routine)
             }
             Event::Message(_, _, label, _) => {

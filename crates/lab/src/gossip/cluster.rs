@@ -51,6 +51,8 @@ struct Seat {
     busy_until: Millis,
     /// Until when routine messages wait.
     dozes_until: Millis,
+    /// Some other message has come.
+    is_woken: bool,
     /// The work that has taken no time yet.
     owed_us: u64,
     requests: Vec<Request>,
@@ -160,9 +162,10 @@ impl Cluster {
             let (side, mut reached) = (self.seats[usize::from(from.0)].side, BTreeSet::new());
             for output in outputs {
                 match output {
-                    Output::Send { to, message, is_batches, .. } if self.is_up(to) => {
+                    Output::Send { to, message, is_batches, is_awaited } if self.is_up(to) => {
                         let seat = &mut self.seats[usize::from(to.0)];
                         if seat.side == side {
+                            seat.is_woken |= is_awaited || !Edge::is_routine(&message);
                             seat.receive(from, message, is_batches, reached.insert(to), self.now);
                         }
                     }
@@ -210,10 +213,10 @@ impl Seat {
 
     fn is_due(&self, now: Millis) -> bool {
         let Some(edge) = &self.edge else { return false };
-        let cannot_wait = |message: &Bytes| self.dozes_until <= now || !Edge::is_routine(message);
         edge.next_timer().max(self.starts_at) <= now
             || !self.requests.is_empty()
-            || self.messages.iter().any(|(_, message, _)| cannot_wait(message))
+            || self.is_woken
+            || self.dozes_until <= now && !self.messages.is_empty()
     }
 
     fn turn(&mut self, now: Millis) {
@@ -230,7 +233,7 @@ impl Seat {
             edge.handle_request(now, disk, RequestId(self.request_count), request);
         }
         self.outputs = edge.flush(now, disk);
-        self.dozes_until = now + edge.doze_ms(now);
+        (self.dozes_until, self.is_woken) = (now + edge.doze_ms(now), false);
         disk.meter.commits += u64::from(std::mem::take(&mut disk.has_written));
         disk.meter.cpu_ns += cpu_ns() - began_ns;
         disk.meter.turns += 1;

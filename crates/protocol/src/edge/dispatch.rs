@@ -214,6 +214,7 @@ impl Edge {
                 }
                 if is_first || !hello.hears_you {
                     self.neighbours.choose(&self.links, now);
+                    self.links.press(from);
                     self.say_hello(from, self.neighbours.needed().contains(&from), now);
                 }
             }

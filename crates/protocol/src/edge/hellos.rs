@@ -3,6 +3,7 @@
 use super::{
     Edge, Millis,
     message::{Hello, Message},
+    tree::Watch,
     tuning::{ROUND_MS, SILENCE_MS},
 };
 use crate::EdgeId;
@@ -40,6 +41,9 @@ impl Edge {
             is_backlogged: self.lag.lacks_old_writes(now),
             lead: Some(self.lead_over(to, now)),
         };
+        if hello.watches.iter().any(Watch::is_new) {
+            self.links.press(to);
+        }
         self.links.send(to, Message::Hello(hello), now);
     }
 
@@ -52,7 +56,7 @@ impl Edge {
         let reporters = self.neighbours.reporters(&self.state.tree.shape, &self.links, now);
         self.reports.forget_former(&Vec::from_iter(reporters));
         let mut needed = self.neighbours.needed();
-        needed.extend(self.neighbours.probes());
+        needed.extend(self.neighbours.probes(&self.silences));
         needed.extend(self.neighbours.handing_over.iter().filter(|_| self.identity.catching_up));
         for peer in &needed | &self.links.needing_us(now).collect() {
             self.say_hello(peer, needed.contains(&peer), now);

@@ -70,8 +70,7 @@ pub(super) const REQUEST_MS: u64 = 1500;
 pub(super) const POLL_MS: u64 = 25;
 /// The same at an edge that runs late, at most.
 pub(super) const LATE_POLL_MS: u64 = 100;
-/// How long an edge with many links leaves hellos, reports and deadlines unread, if no client waits.
-/// Each turn begins with cold caches, and most of those messages matter only to the next round.
-pub(super) const DOZE_MS: u64 = 200;
+/// The same at an edge that dozes.
+pub(super) const DOZING_POLL_MS: u64 = 200;
 /// The longest that such an edge lets packets gather while it is slow. Waking for each is a third of its work.
 pub(super) const PACKET_GAP_MAX_MS: u64 = 60;

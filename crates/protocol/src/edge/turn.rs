@@ -5,7 +5,7 @@ use super::{
     clients::{Freshness, Unjudged},
     ledger::Standpoint,
     tree::Step,
-    tuning::{DOZE_MS, PACKET_GAP_MAX_MS, SILENCE_MS},
+    tuning::{DOZING_POLL_MS, PACKET_GAP_MAX_MS, ROUND_MS, SILENCE_MS},
 };
 use crate::Storage;
 
@@ -35,6 +35,7 @@ impl Edge {
         let has_missed_writes = self.is_behind();
         self.begin_round(turn);
         self.follow_wave(turn);
+        self.merge_if_too_old(turn);
         self.recover(turn);
         self.confirm_file_if_borne_out(turn.disk);
         self.judge_held_uploads(turn);
@@ -59,14 +60,16 @@ impl Edge {
         self.next_timer
     }
 
-    /// How long after a turn a [routine](Self::is_routine) message may be left to wait. The shell
-    /// should then hand it over with the time at which it came.
+    /// How long after a turn a [routine](Self::is_routine) message that is not awaited may be left to wait.
+    /// The shell should then hand it over with the time at which it came.
+    ///
+    /// Each turn begins with cold caches, and such messages matter only to the next round.
     pub fn doze_ms(&self, now: Millis) -> Millis {
         let is_in_a_hurry = self.clients.has_deadlines()
             || self.identity.catching_up
             || self.reports.next_timer().is_some()
             || now < self.opened_at + SILENCE_MS;
-        if self.neighbours.are_many() && !is_in_a_hurry { DOZE_MS } else { 0 }
+        if self.neighbours.are_many() && !is_in_a_hurry { ROUND_MS } else { 0 }
     }
 
     /// Whether it has more links than in any small cluster.
@@ -165,6 +168,15 @@ impl Edge {
         }
         if step == Some(Step::Show) {
             views.refresh();
+        }
+    }
+
+    /// Does not leave reports to the next round, if it is current only with them.
+    fn merge_if_too_old(&mut self, turn: &mut Turn) {
+        if !turn.is_new_round && self.reports.ages.needs_merge(turn.now) {
+            self.state.tree.settle(turn.disk);
+            self.state.views.refresh();
+            self.reports.ages.on_merged(&self.neighbours, turn.now);
         }
     }
 
@@ -345,7 +357,8 @@ impl Edge {
             || !self.is_retired() && roll_call.has_deadlines();
         let timers = [
             self.clients.has_ready().then_some(now),
-            must_poll.then(|| now + self.links.poll_ms().max(self.doze_ms(now))),
+            must_poll
+                .then(|| now + self.links.poll_ms().max(DOZING_POLL_MS.min(self.doze_ms(now)))),
             views.next_timer(ledgers),
             self.reports.next_timer(),
         ];

@@ -66,7 +66,7 @@ pub(super) struct Links {
     pub ties: Ties,
     parcels: Parcels,
     outputs: Vec<Output>,
-    /// The peers whose answers to this turn some client waits for.
+    /// The peers whose answers to this turn are waited for.
     pressed: BTreeSet<EdgeId>,
     /// Messages with totals in them, that have been sent since the last `release`.
     counted: Vec<(EdgeId, Message)>,
@@ -350,7 +350,7 @@ impl Links {
         self.peers.get(&edge).is_some_and(|peer| now < peer.suspect_until)
     }
 
-    /// Notes that a client waits for the answer to what `edge` is sent in the rest of this turn.
+    /// Notes that a client or a new link waits for the answer to what `edge` is sent in the rest of this turn.
     pub fn press(&mut self, edge: EdgeId) {
         self.pressed.insert(edge);
     }

@@ -292,7 +292,7 @@ impl Neighbours {
     }
 
     /// The next few edges to try in the silent subtrees, which take turns.
-    pub fn probes(&mut self) -> Vec<EdgeId> {
+    pub fn probes(&mut self, silences: &Silences) -> Vec<EdgeId> {
         let mut probes = Vec::new();
         for Sibling { contact, silent_rounds, .. } in &mut self.siblings {
             *silent_rounds = if contact.is_some() { 0 } else { *silent_rounds + 1 };
@@ -312,10 +312,14 @@ impl Neighbours {
             }
             self.turn = (self.turn + 1) % self.siblings.len();
             let Sibling { edges, contact, probed, .. } = &mut self.siblings[self.turn];
-            let next = edges[1..].iter().cycle().nth(*probed % (edges.len() - 1).max(1));
-            if let Some(&edge) = next.filter(|edge| contact.is_none() && !probes.contains(*edge)) {
+            let others = if contact.is_none() { &edges[1..] } else { &[] };
+            let next = *probed % others.len().max(1);
+            // Within a round or two of a split, hellos have named nearly every edge beyond it.
+            let likely = (next..others.len()).find(|&place| !silences.has(others[place]));
+            let place = likely.unwrap_or(next);
+            if let Some(&edge) = others.get(place).filter(|edge| !probes.contains(*edge)) {
                 probes.push(edge);
-                *probed += 1;
+                *probed = place + 1;
             }
         }
         probes
@@ -332,7 +336,7 @@ mod tests {
         let mut neighbours = Neighbours::new(&layout, &Shape::new(&layout, 7), EdgeId(500));
         let mut tried = neighbours.needed();
         for round in 0..20_000 {
-            let probes = neighbours.probes();
+            let probes = neighbours.probes(&Silences::default());
             assert!(probes.len() <= FIRST_PROBES.get(round).copied().unwrap_or(1));
             tried.extend(probes);
         }

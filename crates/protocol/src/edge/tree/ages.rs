@@ -32,6 +32,7 @@ pub(in crate::edge) struct Ages {
 struct Subtree {
     contact: Option<EdgeId>,
     is_given_up: bool,
+    are_detours_put_off: bool,
     /// This edge has been sent the totals as they were then.
     reported: Option<Millis>,
     /// The same from an edge that the contact does not hear, and so does not speak for.
@@ -64,12 +65,8 @@ impl Ages {
         for sibling in &neighbours.siblings {
             let subtree = self.siblings.entry(sibling.node).or_default();
             subtree.is_given_up = neighbours.has_given_up(sibling);
-            subtree.as_of = match subtree.second {
-                _ if subtree.is_given_up => Some(now),
-                _ if sibling.are_detours_put_off => subtree.as_of,
-                Some((_, second)) => second.min(subtree.reported),
-                None => subtree.reported,
-            };
+            subtree.are_detours_put_off = sibling.are_detours_put_off;
+            subtree.as_of = subtree.once_merged(now);
         }
     }
 
@@ -99,8 +96,29 @@ impl Ages {
         oldest.map_or(Millis::MAX, |at| now.saturating_sub(at))
     }
 
+    /// Whether some total is too old, and none would be with the reports that have come since the last merge.
+    pub fn needs_merge(&self, now: Millis) -> bool {
+        self.is_too_old(now) && self.siblings.values().all(|it| !is_old(it.once_merged(now), now))
+    }
+
     /// Whether some total may be too old for a current list.
     pub fn is_too_old(&self, now: Millis) -> bool {
-        self.siblings.values().any(|it| it.as_of.is_none_or(|at| at + AGE_MAX_MS < now))
+        self.siblings.values().any(|it| is_old(it.as_of, now))
     }
+}
+
+impl Subtree {
+    /// What `as_of` becomes when the reports that have come are merged.
+    fn once_merged(&self, now: Millis) -> Option<Millis> {
+        match self.second {
+            _ if self.is_given_up => Some(now),
+            _ if self.are_detours_put_off => self.as_of,
+            Some((_, second)) => second.min(self.reported),
+            None => self.reported,
+        }
+    }
+}
+
+fn is_old(as_of: Option<Millis>, now: Millis) -> bool {
+    as_of.is_none_or(|at| at + AGE_MAX_MS < now)
 }

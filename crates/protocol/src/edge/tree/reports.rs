@@ -52,6 +52,13 @@ pub(in crate::edge) struct Watch {
     pub(super) wave: u64,
 }
 
+impl Watch {
+    /// Whether its sender has had no report yet.
+    pub fn is_new(&self) -> bool {
+        matches!(self.has, Has::Totals(_))
+    }
+}
+
 #[derive(Debug)]
 pub(super) enum Has {
     /// Every change up to this tick of the reporter's.
@@ -166,8 +173,7 @@ impl Reports {
             && neighbours.is_healing(from, io.links, io.now);
         let unheard = is_sparing.then(|| self.lowest_unheard_level(neighbours, io)).flatten();
         for watch in &hello.watches {
-            let is_new = matches!(watch.has, Has::Totals(_))
-                && !self.watchers.contains_key(&(from, watch.node));
+            let is_new = watch.is_new() && !self.watchers.contains_key(&(from, watch.node));
             if !(is_new && unheard.is_some_and(|level| level < watch.node.level())) {
                 self.on_watch(from, watch, tree, io);
             }
