@@ -91,6 +91,14 @@ impl Edge {
             .min()
     }
 
+    /// Whether [`Self::unproven_since`] rests on what each mate has said, and on no mate's silence.
+    pub(super) fn excuses_no_mate(&self, now: Millis) -> bool {
+        self.neighbours.mates.iter().all(|mate| {
+            self.links.is_alive(*mate, now)
+                && self.currency.peers.get(mate).is_some_and(|it| it.silent_at.is_none())
+        })
+    }
+
     pub(super) fn lead_over(&self, peer: EdgeId, now: Millis) -> Lead {
         let edits = self.links.confirmations.unconfirmed_edits(peer, self.state.edits.seen());
         Lead {

@@ -52,7 +52,12 @@ impl Edge {
         let has_just_started = now < self.opened_at + SILENCE_MS;
         self.silences.on_round(has_just_started, &self.neighbours, &self.links, now);
         self.neighbours.choose(&self.links, now);
-        self.neighbours.choose_second_contacts(&self.silences, &self.links, now);
+        self.neighbours.choose_second_contacts(
+            &self.silences,
+            &self.reports.ages,
+            &self.links,
+            now,
+        );
         let reporters = self.neighbours.reporters(&self.state.tree.shape, &self.links, now);
         self.reports.forget_former(&Vec::from_iter(reporters));
         let mut needed = self.neighbours.needed();

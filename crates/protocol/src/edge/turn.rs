@@ -287,13 +287,14 @@ impl Edge {
     /// Reports its totals once a round or a wave, and notes how old those of others are.
     fn gossip(&mut self, turn: &mut Turn) {
         let Turn { now, is_new_round, .. } = *turn;
-        let unproven_since = self.unproven_since(now);
+        let (unproven_since, excuses_no_mate) =
+            (self.unproven_since(now), self.excuses_no_mate(now));
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         let State { ledgers, tree, edits, .. } = &mut self.state;
         self.reports.poll(tree, now);
         self.lag.poll(edits.seen(), io.links, now);
         let late_since = self.lag.late_since(now).into_iter().chain(unproven_since).min();
-        self.reports.ages.poll(late_since, &self.neighbours);
+        self.reports.ages.poll(late_since, excuses_no_mate, &self.neighbours);
         if is_new_round {
             ledgers.send_summaries(&self.neighbours, tree, io);
             if !self.identity.catching_up && ledgers.are_all_publishing() {

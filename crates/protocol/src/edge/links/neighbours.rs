@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::{Links, Silences};
 use crate::{
     EdgeId, Layout, Millis,
-    edge::tree::{Node, Shape},
+    edge::tree::{Ages, Node, Shape},
 };
 
 /// How many edges of a silent subtree are tried in each round of hellos.
@@ -192,22 +192,32 @@ impl Neighbours {
     }
 
     /// Once a round: finds a way around each contact that is cut off from a part of its subtree.
-    pub fn choose_second_contacts(&mut self, silences: &Silences, links: &Links, now: Millis) {
+    pub fn choose_second_contacts(
+        &mut self,
+        silences: &Silences,
+        ages: &Ages,
+        links: &Links,
+        now: Millis,
+    ) {
+        let is_any_healing = self.members.iter().any(|&it| self.is_healing(it, links, now));
         for place in 0..self.siblings.len() {
             let is_healing = self.is_healing(self.siblings[place].edges[0], links, now);
             let sibling = &mut self.siblings[place];
             let (contact, preferred) = (sibling.contact, sibling.edges[0]);
             sibling.is_second_spared = is_healing && links.is_slow();
+            let incomplete = contact.filter(|_| ages.completed_by(sibling.node) != contact);
             let is_missed =
-                |&edge: &EdgeId| contact.is_some_and(|it| silences.is_missed_by(it, edge));
+                |&edge: &EdgeId| incomplete.is_some_and(|it| silences.is_missed_by(it, edge));
             let known = sibling.second_contact.into_iter().chain(sibling.last_replaced);
             let choices = known.filter(|&edge| links.is_alive(edge, now)).chain(links.alive(now));
             sibling.second_contact =
                 choices.filter(is_missed).find(|edge| sibling.edges.contains(edge));
             let mates = sibling.mates_of_preferred.iter();
             let is_alone = contact == Some(preferred) && mates.clone().all(is_missed);
-            sibling.are_detours_put_off = is_alone && is_healing;
-            let is_alone = is_alone && !is_healing;
+            // A contact on this side of a large split is about to hear its mates, once any link has crossed.
+            let may_end = is_healing || is_any_healing && silences.is_split_at(preferred);
+            sibling.are_detours_put_off = is_alone && may_end;
+            let is_alone = is_alone && !may_end;
             let is_due = !silences.is_split_at(preferred)
                 || sibling.alone_rounds.is_multiple_of(ROUNDS_PER_DETOUR);
             let detours = mates.filter(|&&mate| is_alone && (is_due || links.is_alive(mate, now)));

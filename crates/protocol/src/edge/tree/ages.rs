@@ -8,13 +8,15 @@
 //! A subtree of which no edge answers is given up once the search for another contact has had its
 //! turn. It is then across a partition, as far as anyone can tell, and is excused.
 //!
+//! A report that rests on no excuse is *complete*. It needs no second contact, whatever hellos still say of a split.
+//!
 //! Invariant: an excuse is no evidence. It ends when the subtree answers, and no mate is told it as that subtree's age.
 //!
 //! Invariant: an age decides only whether a list is called current, and never whether it is sent.
 
 use std::collections::BTreeMap;
 
-use super::{Node, Shape};
+use super::{Node, Report, Shape};
 use crate::{
     EdgeId, Millis,
     edge::{links::Neighbours, tuning::AGE_MAX_MS},
@@ -26,6 +28,7 @@ pub(in crate::edge) struct Ages {
     round_at: Millis,
     /// Since when this edge may have lacked what its own peers have.
     late_since: Option<Millis>,
+    excuses_no_mate: bool,
 }
 
 #[derive(Default)]
@@ -37,14 +40,28 @@ struct Subtree {
     reported: Option<Millis>,
     /// The same from an edge that the contact does not hear, and so does not speak for.
     second: Option<(EdgeId, Option<Millis>)>,
+    /// The same from a complete report, which speaks for every keeper.
+    complete: Option<Millis>,
     /// As of the last round, which merged those reports and this edge's own counts.
     as_of: Option<Millis>,
+    /// A complete report vouches for `as_of`.
+    is_complete: bool,
+    /// The contact, if its last report was complete.
+    completed_by: Option<EdgeId>,
 }
 
 impl Ages {
     /// A report has come that leaves no gap. It is as of 0 if its sender cannot tell.
-    pub fn on_report(&mut self, from: EdgeId, node: Node, as_of: Millis, now: Millis) {
-        let Some(subtree) = self.siblings.get_mut(&node).filter(|_| as_of > 0) else { return };
+    pub fn on_report(&mut self, from: EdgeId, report: &Report, now: Millis) {
+        let &Report { node, as_of, is_complete, .. } = report;
+        let Some(subtree) = self.siblings.get_mut(&node) else { return };
+        if subtree.contact == Some(from) {
+            subtree.completed_by = is_complete.then_some(from);
+        }
+        if as_of == 0 {
+            return;
+        }
+        subtree.complete = is_complete.then_some(as_of.min(now)).max(subtree.complete);
         // A mate speaks for the subtree only while this edge searches for a contact.
         let is_speaker = subtree.contact.map_or(!subtree.is_given_up, |it| it == from);
         let at = match &mut subtree.second {
@@ -67,12 +84,18 @@ impl Ages {
             subtree.is_given_up = neighbours.has_given_up(sibling);
             subtree.are_detours_put_off = sibling.are_detours_put_off;
             subtree.as_of = subtree.once_merged(now);
+            subtree.is_complete = subtree.as_of == subtree.complete && !subtree.is_given_up;
         }
     }
 
     /// Must come in each turn.
-    pub fn poll(&mut self, late_since: Option<Millis>, neighbours: &Neighbours) {
-        self.late_since = late_since;
+    pub fn poll(
+        &mut self,
+        late_since: Option<Millis>,
+        excuses_no_mate: bool,
+        neighbours: &Neighbours,
+    ) {
+        (self.late_since, self.excuses_no_mate) = (late_since, excuses_no_mate);
         for sibling in &neighbours.siblings {
             let subtree = self.siblings.entry(sibling.node).or_default();
             subtree.contact = sibling.contact;
@@ -90,10 +113,24 @@ impl Ages {
         if self.siblings.get(&node).is_some_and(|it| it.is_given_up) {
             return Millis::MAX;
         }
-        let is_under = |below: Node| shape.above(below).any(|it| it == node);
-        let heard = self.siblings.iter().filter(|&(&it, _)| is_under(it)).map(|(_, it)| it.as_of);
+        let heard = self.under(node, shape).map(|it| it.as_of);
         let oldest = heard.chain(self.late_since.map(Some)).fold(Some(self.round_at), Option::min);
         oldest.map_or(Millis::MAX, |at| now.saturating_sub(at))
+    }
+
+    /// Whether that age holds for every keeper under the node.
+    pub fn is_complete(&self, node: Node, shape: &Shape) -> bool {
+        self.excuses_no_mate && self.under(node, shape).all(|it| it.is_complete)
+    }
+
+    fn under(&self, node: Node, shape: &Shape) -> impl Iterator<Item = &Subtree> {
+        let is_under = move |below: Node| shape.above(below).any(|it| it == node);
+        self.siblings.iter().filter(move |&(&it, _)| is_under(it)).map(|(_, it)| it)
+    }
+
+    /// The contact for a sibling, if its last report was complete.
+    pub fn completed_by(&self, sibling: Node) -> Option<EdgeId> {
+        self.siblings.get(&sibling)?.completed_by
     }
 
     /// Whether some total is too old, and none would be with the reports that have come since the last merge.
@@ -110,12 +147,13 @@ impl Ages {
 impl Subtree {
     /// What `as_of` becomes when the reports that have come are merged.
     fn once_merged(&self, now: Millis) -> Option<Millis> {
-        match self.second {
+        let with_excuses = match self.second {
             _ if self.is_given_up => Some(now),
             _ if self.are_detours_put_off => self.as_of,
             Some((_, second)) => second.min(self.reported),
             None => self.reported,
-        }
+        };
+        with_excuses.max(self.complete)
     }
 }
 

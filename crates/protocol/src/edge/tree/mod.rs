@@ -29,6 +29,7 @@ mod wire;
 
 use std::collections::BTreeMap;
 
+pub(super) use ages::Ages;
 pub(super) use cells::{Cells, Slot};
 pub(super) use closing::ClosedSlots;
 use driftwood_flow::Combine;

@@ -76,6 +76,8 @@ pub(in crate::edge) struct Report {
     pub(super) up_to: u32,
     /// On the watcher's clock: the totals are [no older](super::ages) than this.
     pub(super) as_of: Millis,
+    /// That holds for every keeper under the node: none is excused for its silence.
+    pub(super) is_complete: bool,
     /// The wave whose reports these totals all include, or 0.
     pub(super) wave: u64,
     pub entries: Entries,
@@ -294,8 +296,19 @@ impl Reports {
                 let as_of =
                     hello_sent_at.saturating_sub(self.ages.age_ms(node, &tree.shape, io.now));
                 wave = self.waves.completed(node.level());
-                let report =
-                    Report { node, session, after: 0, up_to, as_of, wave, entries, frame: None };
+                let (after, is_complete, frame) =
+                    (0, self.ages.is_complete(node, &tree.shape), None);
+                let report = Report {
+                    node,
+                    session,
+                    after,
+                    up_to,
+                    as_of,
+                    is_complete,
+                    wave,
+                    entries,
+                    frame,
+                };
                 io.links.send_totals(from, Message::Report(report));
                 (Position::plain(up_to), None)
             }
@@ -366,7 +379,7 @@ impl Reports {
             && report.after <= *up_to
         {
             *up_to = report.up_to.max(*up_to);
-            self.ages.on_report(from, report.node, report.as_of, io.now);
+            self.ages.on_report(from, report, io.now);
             self.waves.on_report(report.node, report.wave);
             self.waves.count(report.entries.capacity());
         }
@@ -472,6 +485,7 @@ impl Reports {
         let (mut changes, mut coded) = (BTreeMap::new(), None);
         let (wave, age_ms) =
             (self.waves.completed(node.level()), self.ages.age_ms(node, &tree.shape, io.now));
+        let is_complete = self.ages.is_complete(node, &tree.shape);
         for &edge in edges {
             let watcher = self.watchers.get_mut(&(edge, node)).expect("it is due");
             let (after, mut frame) = (watcher.sent.tick, None);
@@ -495,7 +509,8 @@ impl Reports {
             self.waves.count(entries.capacity());
             let their_now = watcher.hello_sent_at.saturating_add(io.now - watcher.heard_at);
             let (up_to, as_of) = (watcher.sent.tick, their_now.saturating_sub(age_ms));
-            let report = Report { node, session, after, up_to, as_of, wave, entries, frame };
+            let report =
+                Report { node, session, after, up_to, as_of, is_complete, wave, entries, frame };
             io.links.send_totals(edge, Message::Report(report));
         }
     }
@@ -510,6 +525,7 @@ impl Report {
             after: 0,
             up_to: 0,
             as_of: 0,
+            is_complete: false,
             wave: 0,
             frame: None,
             entries: Entries::default(),

@@ -23,18 +23,20 @@ impl Wire for Report {
     type Proto = proto::Report;
 
     fn to_wire(&self) -> Self::Proto {
-        let &Self { node, session, after, up_to, as_of, wave, ref entries, ref frame } = self;
+        let &Self { node, session, after, up_to, as_of, is_complete, wave, ref entries, ref frame } =
+            self;
         let entries = if frame.is_some() { &Entries::default() } else { entries };
         let (entries, frame) = (opaque::write(entries), maybe_opaque::write(frame));
         let (node, session) = (node.to_wire(), session.to_wire());
-        proto::Report { node, session, after, up_to, as_of, wave, entries, frame }
+        proto::Report { node, session, after, up_to, as_of, is_complete, wave, entries, frame }
     }
 
     fn from_wire(proto: Self::Proto) -> Result<Self, WireError> {
-        let proto::Report { node, session, after, up_to, as_of, wave, entries, frame } = proto;
+        let proto::Report { node, session, after, up_to, as_of, is_complete, wave, entries, frame } =
+            proto;
         let (entries, frame) = (opaque::read(entries)?, maybe_opaque::read(frame)?);
         let (node, session) = (Wire::from_wire(node)?, Wire::from_wire(session)?);
-        Ok(Self { node, session, after, up_to, as_of, wave, entries, frame })
+        Ok(Self { node, session, after, up_to, as_of, is_complete, wave, entries, frame })
     }
 }
 
