@@ -210,6 +210,11 @@ impl Edges {
         self.edges.iter().any(|edge| edge.url != url && edge.ready_at <= now)
     }
 
+    /// The edges that are not known to have retired.
+    pub(super) fn urls(&self) -> impl Iterator<Item = &str> {
+        self.edges.iter().filter(|edge| !edge.is_last_resort).map(|edge| &*edge.url)
+    }
+
     fn place_of(&self, url: &str) -> Option<usize> {
         self.edges.iter().position(|edge| edge.url == url)
     }

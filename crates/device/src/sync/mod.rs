@@ -10,6 +10,7 @@ mod failover;
 mod neighbourhood;
 mod network;
 mod packs;
+mod partition;
 mod report;
 mod retry;
 mod run;

@@ -16,6 +16,7 @@ use super::connection::{Answer, Connection, InPieces};
 use super::edges::checked_url;
 use super::network::lock;
 use super::packs::Transfer;
+use super::partition::Partition;
 use super::shell::Result;
 use super::{Backoff, Commit, Network, Reached, Shell, SyncProgress, SyncReport, Traffic, Waits};
 use crate::{DiskError, Error, ErrorKind};
@@ -39,7 +40,7 @@ const SESSIONS_GIVEN_UP_MAX: u32 = 3;
 /// Hands over the writes, and brings the subscriptions up to date.
 ///
 /// Tries other edges until the writes are safe or in doubt and the views current, or patience
-/// runs out. Then it reports the last attempt that an edge served, or fails if none did.
+/// runs out, or only the end of a partition could make the views current. Then it reports the last attempt that an edge served, or fails if none did.
 pub async fn sync<S: Shell>(network: &Network, shell: &S) -> Result<SyncReport, S> {
     let mut run = Run::new(network, shell);
     let report = run.fail_over().await;
@@ -127,6 +128,7 @@ impl<'a, S: Shell> Run<'a, S> {
         let (mut started, mut backoff) = afresh();
         let (mut served, mut failure, mut suspensions) = (None, None, 0);
         let (mut refusers, mut refusal) = (Vec::new(), None);
+        let mut partition = Partition::default();
         let is_second_chance = lock(edges).begin_sync();
         loop {
             let (mut edge, asked) = lock(edges).current(shell.now())?;
@@ -135,7 +137,8 @@ impl<'a, S: Shell> Run<'a, S> {
                 _ => asked.max(backoff.next_wait(&mut *lock(rng))),
             };
             let has_time = wait <= retry.patience.saturating_sub(shell.now() - started);
-            if !has_time || !shell.sleep(wait).await {
+            let is_hopeless = partition.is_hopeless(lock(edges).urls());
+            if !has_time || is_hopeless || !shell.sleep(wait).await {
                 let delaying =
                     lock(edges).delaying(shell.now()).filter(|_| !self.has_asked_for_views);
                 if let Some(edge) = delaying {
@@ -164,6 +167,7 @@ impl<'a, S: Shell> Run<'a, S> {
             if !matches!(outcome, Err(Error::Unavailable { .. })) {
                 lock(edges).end_stay();
             }
+            partition.note(&edge, &outcome, shell.now());
             match outcome {
                 Ok(outcome)
                     if outcome.settled

@@ -153,6 +153,9 @@ pub struct Outcome {
     pub current: bool,
     /// It is not current only because of a [`Denial`], so no other edge would do better.
     pub denied: bool,
+    /// The edge is current on its side of a partition, and lacks something of the device's. So it will do no
+    /// better until the partition heals.
+    pub parted: bool,
     /// It is not current, and the edge has suspended this view. Most likely the others have too.
     pub suspended: Option<RelationId>,
     /// The home has long failed to fold, and this edge offers no other: use another edge next time.
@@ -803,6 +806,8 @@ impl Device {
             (record.outbox.in_doubt(), record.homing.has_long_stalled(now_ms));
         let short_ledger = session.short_ledger.filter(|_| !settled);
         let suspended = session.suspended.filter(|_| !current);
+        let is_edge_current = !reply.may_be_stale && !reply.catching_up;
+        let parted = session.is_edge_behind && is_edge_current && reply.may_lack_files;
         Outcome {
             safe,
             settled,
@@ -812,6 +817,7 @@ impl Device {
             short_ledger,
             current,
             denied,
+            parted,
             suspended,
             stranded,
         }

@@ -274,3 +274,41 @@ fn the_loop_gives_up_when_its_patience_ends_and_the_next_sync_delivers() -> Resu
     assert!(world.run_sync_loop(&network, 0.0)?.safe);
     world.heal_and_judge().map(drop)
 }
+
+/// The phone's ledger is on the last three of nine edges, and its write reaches a cap.
+fn parted_from_its_keepers() -> Result<World> {
+    let mut world = settled(9)?;
+    let contract = Row::new([0.into(), true.into()]);
+    let mut rows = super::slow::campaigns(0..1);
+    rows.push(Write::Table(Edit::Insert { table: relation("contracts"), row: contract }));
+    world.save(A, rows)?;
+    world.run_for(3000)?;
+    // Until it has written, it takes the ledger of each edge that it meets.
+    world.sync(0, EdgeId(8))?;
+    world.cut_off(&[6, 7, 8].map(EdgeId));
+    world.write_on_phone(0, (relation("impressions"), 0, TallyOp::Add(10)))?;
+    world.run_for(15_000)?;
+    Ok(world)
+}
+
+#[test]
+fn the_loop_ends_early_if_only_a_healing_could_make_it_current() -> Result<()> {
+    let mut world = parted_from_its_keepers()?;
+    let began = world.now;
+    let report = world.run_sync_loop(&network(0)?, 0.0)?;
+    assert!(report.safe && !report.current, "{report:?}");
+    assert!(world.now - began < 12_000, "{} ms", world.now - began);
+    Ok(())
+}
+
+#[test]
+fn the_loop_goes_on_until_it_has_tried_the_one_edge_across_a_partition() -> Result<()> {
+    for seed in 0..8 {
+        let mut world = parted_from_its_keepers()?;
+        let edges = (0..7).map(|seat| format!("https://edge-{seat}")).collect();
+        let network = Network::new(edges, Retry::default(), Platform::Native, seed)?;
+        let report = world.run_sync_loop(&network, 0.0)?;
+        assert!(report.safe && report.current, "{report:?}");
+    }
+    Ok(())
+}
