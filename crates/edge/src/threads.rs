@@ -21,10 +21,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{
-    driver::Inbox,
-    ticks::{Bell, count_work},
-};
+use crate::ticks::{Bell, Ticks, count_work};
 
 /// More than the core's one thread can keep busy.
 const DEFAULT_THREADS_MAX: usize = 6;
@@ -70,10 +67,14 @@ impl PacketGap {
 
 impl NetworkThreads {
     /// By default, clients get one for each core that this process may use.
-    pub fn start(count: Option<NonZero<usize>>, gap: PacketGap, inbox: &Inbox) -> io::Result<Self> {
+    pub fn start(
+        count: Option<NonZero<usize>>,
+        gap: PacketGap,
+        ticks: &Arc<Ticks>,
+    ) -> io::Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let count = count.map_or(cores.min(DEFAULT_THREADS_MAX), NonZero::get);
-        let clients = (0..count).map(|place| ClientsThread::start(inbox.clone(), place == 0));
+        let clients = (0..count).map(|_| ClientsThread::start(ticks));
         let links = runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .max_blocking_threads(BLOCKING_THREADS_MAX)
@@ -102,20 +103,13 @@ impl NetworkThreads {
 }
 
 impl ClientsThread {
-    /// The first thread always has work, so it starts the core's turns.
-    fn start(inbox: Inbox, is_first: bool) -> io::Result<Self> {
-        let (rest, bell) = inbox.ticks().new_rest()?;
+    fn start(ticks: &Arc<Ticks>) -> io::Result<Self> {
+        let (rest, bell) = ticks.new_rest()?;
         let rest = Mutex::new(rest);
-        let on_idle = move || {
-            if Handle::current().metrics().num_alive_tasks() > 0 {
-                let mut rest = rest.lock().expect("nothing panics under this lock");
-                rest.take(|| _ = is_first.then(|| inbox.end_pause()));
-            }
-        };
         let runtime = runtime::Builder::new_current_thread()
             .max_blocking_threads(BLOCKING_THREADS_MAX)
             .thread_name("network")
-            .on_thread_park(on_idle)
+            .on_thread_park(move || rest.lock().expect("nothing panics under this lock").take())
             .enable_all()
             .build()?;
         let (handle, stop) = (runtime.handle().clone(), CancellationToken::new());

@@ -1,11 +1,11 @@
 //! While many devices connect, an edge works in ticks.
 //!
 //! Each waking begins with cold caches, and each commit costs the same however little it holds. So
-//! once a tick the threads that serve clients read every ready socket, the core takes one turn, and
-//! those threads send its replies. Then all rest. The core's [pace](crate::driver) sets the time.
+//! the core takes one turn in a tick, as its [pace](crate::driver) decides. And a thread that has
+//! served every ready socket rests for a moment, while more packets gather.
 //!
 //! Invariants: a thread rests only once it has found nothing to do, so ticks cost no capacity. Only
-//! devices wait for them: a server's connection ends a rest, and links have a thread that takes no part.
+//! devices wait: a server's connection ends a rest, and links have a thread that takes no part.
 
 use std::{
     cell::Cell,
@@ -21,22 +21,28 @@ use std::{
 use mio::{Events, Interest, Poll, Registry, Token, Waker, unix::SourceFd};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A return takes three or four, and a roamer's two more (`journal/ticks.md`).
-pub(crate) const TICK: Duration = Duration::from_millis(25);
+/// A return meets two or three (`journal/ticks.md`).
+const REST: Duration = Duration::from_millis(10);
 /// So many different devices within [`CROWD_TIME`] are a crowd. One that syncs in a loop is none.
 const CROWD_DEVICES: usize = 8;
 const CROWD_TIME: Duration = Duration::from_secs(1);
 
 thread_local! {
-    /// Whether a [counted](count_work) task has run since this thread last had nothing to do.
-    static HAS_WORKED: Cell<bool> = const { Cell::new(false) };
+    static STAGE: Cell<Stage> = const { Cell::new(Stage::Rested) };
+}
+
+/// How far a thread has come since a [counted](count_work) task last ran on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Worked,
+    /// It has looked at its sockets again.
+    Looked,
+    Rested,
 }
 
 /// What the core and the clients' threads share.
 #[derive(Default)]
 pub(crate) struct Ticks {
-    /// When the next tick begins. `None` without a crowd.
-    due: Mutex<Option<Instant>>,
     /// The last different subjects to connect, hashed, and when each last did. The oldest is first.
     devices: Mutex<VecDeque<(u64, Instant)>>,
     bells: Mutex<Vec<Waker>>,
@@ -47,22 +53,12 @@ pub(crate) struct Rest {
     ticks: Arc<Ticks>,
     bell: Poll,
     events: Events,
-    /// The last tick whose sockets it has served.
-    served: Option<Instant>,
 }
 
 /// Ends one thread's rests.
 pub(crate) struct Bell(Registry);
 
 impl Ticks {
-    pub fn due(&self) -> Option<Instant> {
-        *lock(&self.due)
-    }
-
-    pub fn set_due(&self, due: Option<Instant>) {
-        *lock(&self.due) = due;
-    }
-
     /// A device has made a new connection.
     pub fn note_device(&self, subject: &str, now: Instant) {
         let (device, mut devices) = (xxh3_64(subject.as_bytes()), lock(&self.devices));
@@ -89,26 +85,26 @@ impl Ticks {
         let poll = Poll::new()?;
         lock(&self.bells).push(Waker::new(poll.registry(), Token(0))?);
         let (bell, events) = (Bell(poll.registry().try_clone()?), Events::with_capacity(256));
-        Ok((Rest { ticks: self.clone(), bell: poll, events, served: None }, bell))
+        Ok((Rest { ticks: self.clone(), bell: poll, events }, bell))
     }
 }
 
 impl Rest {
-    /// Call it when the thread's runtime has no task to run. It calls `on_served` once in each tick,
-    /// when no socket is left to serve.
-    pub fn take(&mut self, on_served: impl FnOnce()) {
-        let now = Instant::now();
-        // A core that lets a whole tick pass has nothing to do, or has a large job.
-        let Some(due) = self.ticks.due().filter(|&due| now < due + TICK) else { return };
-        if !HAS_WORKED.replace(false) {
-            if due <= now && self.served.replace(due) != Some(due) {
-                on_served();
+    /// Call it when the thread's runtime has no task to run, and is about to wait for its sockets.
+    pub fn take(&mut self) {
+        let looks_again = match STAGE.get() {
+            Stage::Worked => self.ticks.is_crowded(Instant::now()),
+            // The bell may have rung before this rest began.
+            Stage::Looked => {
+                self.bell.poll(&mut self.events, Some(REST)).is_ok() && !self.events.is_empty()
             }
-            let end = if now < due { due } else { due + TICK };
-            _ = self.bell.poll(&mut self.events, Some(end - now));
+            Stage::Rested => false,
+        };
+        STAGE.set(if looks_again { Stage::Looked } else { Stage::Rested });
+        if looks_again {
+            // With a task to run, the runtime looks at its sockets without waiting.
+            tokio::spawn(async {});
         }
-        // With a task to run, the runtime looks at its sockets without waiting, and comes back here.
-        tokio::spawn(async {});
     }
 }
 
@@ -127,7 +123,7 @@ impl Bell {
 pub(crate) async fn count_work<T>(task: impl Future<Output = T>) -> T {
     let mut task = pin!(task);
     poll_fn(|cx| {
-        HAS_WORKED.set(true);
+        STAGE.set(Stage::Worked);
         task.as_mut().poll(cx)
     })
     .await
@@ -146,28 +142,42 @@ mod tests {
 
     use super::*;
 
-    /// A tick that would outlast any test.
-    fn far_off() -> Arc<Ticks> {
+    #[tokio::test]
+    async fn a_thread_rests_only_in_a_crowd_and_once_a_look_has_found_no_work() {
         let ticks = Arc::<Ticks>::default();
-        ticks.set_due(Some(Instant::now() + Duration::from_secs(3600)));
-        ticks
+        let (mut rest, _bell) = ticks.new_rest().unwrap();
+        let mut stage_after = async |has_work| {
+            if has_work {
+                count_work(async {}).await;
+            }
+            rest.take();
+            STAGE.get()
+        };
+        assert_eq!(stage_after(true).await, Stage::Rested);
+        let for_good = Instant::now() + Duration::from_secs(3600);
+        (0..CROWD_DEVICES).for_each(|n| ticks.note_device(&n.to_string(), for_good));
+        assert_eq!(stage_after(true).await, Stage::Looked);
+        assert_eq!(stage_after(true).await, Stage::Looked);
+        assert_eq!(stage_after(false).await, Stage::Rested);
+        assert_eq!(stage_after(false).await, Stage::Rested);
     }
 
-    #[tokio::test]
-    async fn a_rest_ends_with_the_cores_turn_or_a_servers_bytes_and_none_follows_work() {
-        let ticks = far_off();
+    #[test]
+    fn the_cores_turn_and_a_servers_bytes_ring_the_bell() {
+        let ticks = Arc::<Ticks>::default();
         let (mut rest, bell) = ticks.new_rest().unwrap();
-        let not_due = || panic!("the tick is not due");
-        count_work(async {}).await;
-        rest.take(not_due);
+        let mut has_rung = || {
+            rest.bell.poll(&mut rest.events, Some(Duration::ZERO)).unwrap();
+            !rest.events.is_empty()
+        };
         ticks.ring();
-        rest.take(not_due);
+        assert!(has_rung() && !has_rung());
         let (mut server, socket) = UnixStream::pair().unwrap();
         bell.ring_for(socket.as_raw_fd());
         // A new socket has room to write.
-        rest.take(not_due);
+        assert!(has_rung() && !has_rung());
         server.write_all(b"GET").unwrap();
-        rest.take(not_due);
+        assert!(has_rung());
     }
 
     #[test]

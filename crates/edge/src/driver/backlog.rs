@@ -54,8 +54,12 @@ impl Backlog {
         }
     }
 
-    pub fn release_group(&mut self) {
-        self.requests.extend(self.gathering.drain(..));
+    /// Their waits count from `since`, at the earliest.
+    pub fn release_group(&mut self, since: Option<Instant>) {
+        for mut queued in self.gathering.drain(..) {
+            queued.arrived = since.map_or(queued.arrived, |since| since.max(queued.arrived));
+            self.requests.push_back(queued);
+        }
     }
 
     /// The oldest request.

@@ -152,11 +152,6 @@ impl Inbox {
         &self.ticks
     }
 
-    /// Has the core take what has gathered.
-    pub fn end_pause(&self) {
-        self.sender.end_pause();
-    }
-
     pub fn replies(&self) -> &Replies {
         &self.replies
     }
@@ -294,9 +289,9 @@ impl Inbox {
     fn route(&self, event: &Event) -> (Lane, Urgency) {
         let now_if = |is_urgent| if is_urgent { Urgency::Now } else { Urgency::CanWait };
         match event {
-            Event::Message(_, _, label, _) if label.is_batches => {
+            Event::Message(_, _, label, arrived) if label.is_batches => {
                 // What only a device waits for can wait for the tick.
-                let is_ticking = self.ticks.due().is_some();
+                let is_ticking = self.ticks.is_crowded(*arrived);
                 let patient = if is_ticking { Priority::ROUND_TRIP } else { Priority::NONE };
                 (Lane::Bulk, now_if(label.priority > patient))
             }

@@ -154,7 +154,6 @@ impl Driver {
     pub fn run(mut self) -> Result<(), ServeError> {
         loop {
             let first_request = self.shell.next_request;
-            let was_ticking = self.shell.events.ticks.due().is_some();
             let (began, flow) = self.handle_group();
             self.hear_rules();
             let sync_arrivals = self.take_requests();
@@ -208,7 +207,7 @@ impl Driver {
                 self.shell.identity.awaiting_rules = None;
             }
             self.serve_reads();
-            if was_ticking || self.shell.events.ticks.due().is_some() {
+            if self.shell.events.ticks.is_crowded(began) {
                 self.shell.events.ticks.ring();
             }
             if flow.is_break() {
@@ -249,11 +248,9 @@ impl Driver {
         let Shell { pace, backlog, disk, metrics, events, .. } = &mut self.shell;
         let is_due = pace.is_due(began, disk.has_written()) || backlog.has_full_group();
         if is_due && (count > 0 || backlog.is_gathering()) {
+            backlog.release_group(pace.gathered_until().map(|until| until.min(began)));
             pace.note_turn(began);
-            events
-                .ticks
-                .set_due(pace.plan_tick(began, events.ticks.is_crowded(began) && !has_more));
-            backlog.release_group();
+            pace.plan_tick(began, events.ticks.is_crowded(began) && !has_more);
         }
         metrics.group_events.observe(count.into());
         (began, ControlFlow::Continue(()))
@@ -299,7 +296,7 @@ impl Driver {
             Event::Refresh(Some((relation, key))) => self.edge.refresh_rows(relation, Some(&key)),
             Event::Checkpoint => shell.disk.checkpoint(),
             Event::Stop => {
-                shell.backlog.release_group();
+                shell.backlog.release_group(None);
                 shell.disk.checkpoint();
                 return ControlFlow::Break(());
             }

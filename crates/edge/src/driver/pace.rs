@@ -7,7 +7,7 @@
 //!
 //! In a crowd of devices, groups and their copies wait for the next [tick](crate::ticks) instead.
 //!
-//! Invariant: pacing delays an event by at most [`GAP`], or a tick and a half, and a lone one not at
+//! Invariant: pacing delays an event by at most [`GAP`], or a [`TICK`], and a lone one not at
 //! all. Only a disk that is very slow makes a turn [`linger`] besides.
 
 use std::{
@@ -17,9 +17,9 @@ use std::{
 
 use driftwood_protocol::EdgeId;
 
-use crate::ticks::TICK;
-
 const GAP: Duration = Duration::from_millis(20);
+/// A return takes one and a half, and a roamer's one more (`journal/ticks.md`).
+const TICK: Duration = Duration::from_millis(40);
 /// So many gain little by waiting for more.
 pub(super) const FULL_GROUP_SYNCS: usize = 32;
 /// How many turns may follow one another at once, after a quiet time.
@@ -52,16 +52,14 @@ impl Pace {
         self.rested_at = (self.rested_at.max(began) + GAP).min(began + BURST * GAP);
     }
 
-    /// Follows a counted turn. Says when the next tick begins.
-    pub fn plan_tick(&mut self, began: Instant, is_crowded: bool) -> Option<Instant> {
-        let next = match self.next_tick {
-            // A full group has gone early.
-            Some(due) if began < due => due,
-            Some(due) if began < due + TICK => (due + TICK).max(began + TICK / 2),
-            _ => began + TICK,
-        };
-        self.next_tick = is_crowded.then_some(next);
-        self.next_tick
+    /// Follows a counted turn.
+    pub fn plan_tick(&mut self, began: Instant, is_crowded: bool) {
+        self.next_tick = is_crowded.then_some(began + TICK);
+    }
+
+    /// A sync that came before this has waited for the tick, and not for a processor.
+    pub fn gathered_until(&self) -> Option<Instant> {
+        self.next_tick.map(|due| due - GAP)
     }
 
     /// Whether a group may go in a turn that has begun. It goes early if the turn `has_to_commit` anyway.
@@ -75,8 +73,7 @@ impl Pace {
     /// How long to gather events before the next turn.
     pub fn pause(&self, now: Instant) -> Duration {
         match self.next_tick {
-            // The clients' thread ends it sooner, unless it cannot get through its sockets.
-            Some(due) => (due + TICK / 2).saturating_duration_since(now),
+            Some(due) => due.saturating_duration_since(now),
             None => self.rested_at.saturating_duration_since(now).saturating_sub((BURST - 1) * GAP),
         }
     }
@@ -143,16 +140,14 @@ mod tests {
     }
 
     #[test]
-    fn ticks_keep_their_beat_and_end_with_the_crowd() {
+    fn in_a_crowd_a_group_waits_for_the_tick_even_if_a_turn_must_commit_sooner() {
         let now = Instant::now();
         let mut pace = Pace::new(now);
-        assert_eq!(pace.plan_tick(now, true), Some(now + TICK));
-        assert!(!pace.is_due(now + TICK * 3 / 4, true) && pace.is_due(now + TICK, false));
-        assert_eq!(pace.plan_tick(now + TICK / 2, true), Some(now + TICK));
-        assert_eq!(pace.plan_tick(now + TICK * 5 / 4, true), Some(now + 2 * TICK));
-        assert_eq!(pace.plan_tick(now + 10 * TICK, true), Some(now + 11 * TICK));
-        assert_eq!(pace.plan_tick(now + 11 * TICK, false), None);
-        assert_eq!(pace.pause(now + 11 * TICK), Duration::ZERO);
+        pace.plan_tick(now, true);
+        assert_eq!(pace.pause(now), TICK);
+        assert!(!pace.is_due(now + TICK * 7 / 8, true) && pace.is_due(now + TICK, false));
+        pace.plan_tick(now + TICK, false);
+        assert_eq!(pace.pause(now + TICK), Duration::ZERO);
     }
 
     #[test]

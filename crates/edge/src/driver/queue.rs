@@ -76,12 +76,6 @@ impl<T> Sender<T> {
             self.0.changed.notify_one();
         }
     }
-
-    /// Ends a pause, as an event that cannot wait does.
-    pub fn end_pause(&self) {
-        self.0.lock().is_urgent = true;
-        self.0.changed.notify_one();
-    }
 }
 
 impl<T> Receiver<T> {

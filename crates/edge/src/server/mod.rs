@@ -78,7 +78,7 @@ impl Server {
             public_files.map(|(chain, key)| PublicCertificate::load(chain, key)).transpose()?;
         let gap = PacketGap::default();
         let (inbox, events) = Inbox::new();
-        let threads = NetworkThreads::start(options.network_threads, gap.clone(), &inbox)?;
+        let threads = NetworkThreads::start(options.network_threads, gap.clone(), inbox.ticks())?;
         let runtime = threads.links();
         let entered = runtime.enter();
         let Seat { folder, data, url, clients, peers } = Seat::take(options)?;
