@@ -88,7 +88,11 @@ fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
+#[global_allocator]
+static ALLOCATOR: driftwood_edge::Allocator = driftwood_edge::Allocator;
+
 fn main() -> ExitCode {
+    driftwood_edge::configure_allocator();
     let outcome = run(Arguments::parse().command);
     let Some(error) = outcome.err().filter(|it| !it.is::<answer::ReaderEnded>()) else {
         return ExitCode::SUCCESS;

@@ -5,7 +5,7 @@ mod flow;
 mod servers;
 
 use clap::Parser;
-use driftwood_lab::allocator::Allocator;
+use driftwood_edge::Allocator;
 use driftwood_lab::{fault, load::cluster};
 
 #[global_allocator]

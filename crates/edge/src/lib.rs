@@ -39,5 +39,5 @@ mod webhooks;
 pub use driftwood_api as api;
 pub use http::openapi;
 pub use options::ServeOptions;
-pub use server::{STOP_LIMIT, ServeError, Server, serve};
+pub use server::{Allocator, STOP_LIMIT, ServeError, Server, configure_allocator, serve};
 pub use tls::client_acceptor;

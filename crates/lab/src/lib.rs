@@ -1,6 +1,5 @@
 //! Benchmarks, load and checks.
 
-pub mod allocator;
 pub mod audit;
 pub mod crowd;
 pub mod fault;

@@ -4,7 +4,7 @@ use std::{env, ffi::OsString, os::unix::process::CommandExt, process};
 
 use anyhow::Context;
 use clap::{Args, Parser, Subcommand};
-use driftwood_lab::allocator::Allocator;
+use driftwood_edge::Allocator;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;

@@ -20,6 +20,7 @@ use driftwood_flow::App;
 use driftwood_protocol::{Charter, EdgeId};
 use driftwood_store::{Options, Store, WitnessFlaw};
 pub use error::ServeError;
+pub use memory::{Allocator, configure_allocator};
 pub use process::serve;
 use seat::Seat;
 use tokio::{sync::watch, task::spawn_blocking};

@@ -44,6 +44,9 @@ struct Inside {
 /// Puts this process's disk and clock under the machine that started it, if one did.
 /// Call it first in `main`.
 pub fn enter() -> io::Result<()> {
+    if is_on_a_machine() {
+        driftwood_edge::configure_allocator();
+    }
     let folders = [DATA_VARIABLE, MEMORY_VARIABLE, WITNESS_VARIABLE].map(env::var_os);
     if let [Some(data), Some(memory), Some(witness)] = folders {
         let (dials, unsynced) = (Dials::open(memory.as_ref())?, Unsynced::open(memory.as_ref())?);
@@ -53,8 +56,8 @@ pub fn enter() -> io::Result<()> {
     Ok(())
 }
 
-/// Whether a machine started this process. It does not allocate, so an allocator may ask.
-pub(crate) fn is_on_a_machine() -> bool {
+/// Whether a machine started this process. It does not allocate.
+fn is_on_a_machine() -> bool {
     // SAFETY: the lab never changes its own environment.
     !unsafe { libc::getenv(DATA_VARIABLE_C.as_ptr()) }.is_null()
 }

@@ -14,7 +14,6 @@ mod machine;
 mod unsynced;
 mod wires;
 
-pub(crate) use self::calls::is_on_a_machine;
 pub use self::{
     calls::enter,
     dials::Conditions,
