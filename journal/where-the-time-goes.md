@@ -46,8 +46,8 @@ It leaves out gossip, and a small sync needs less. At that cost the storm would 
 
 Counters were not judged where phones still synced as they were read. A's check ran out of memory twice, and then did not end in 20 minutes; its figures are read from the histories directly. D has no final tables, and was checked against E's.
 
-**The refused answers.** All of E's were sorted, up to the end of its load: no list that was called current was wrong. Some 2,300 were lists that were called *not current*, but were over 5 s old with no declared fault to excuse it. 36 were late counters, whose record does not say whether they were called current; the first four were at the slowest machine.
-The other 400 are of the end, which came before the edges agreed. D's and F's were not sorted. Five of F's backward reads were read: in each a campaign appeared by an edit 15 to 20 s old, which a stale list before it had probably lacked.
+**The refused answers.** All of E's were sorted: no list that was called current was wrong. 2,333 were lists that were called *not current*, but were over 5 s old with no declared fault to excuse it. 36 were late counters, whose record does not say whether they were called current; the first four were at the slowest machine.
+The other 441 are of the end, which came before the edges agreed. D's first 420,000 were of the same kinds, and the rest, and F's, were not sorted. Five of F's backward reads were read: in each a campaign appeared by an edit 15 to 20 s old, which a stale list before it had probably lacked.
 
 ### What an edge did with its time
 
