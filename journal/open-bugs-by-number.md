@@ -75,3 +75,9 @@ These commits are in the history, with none of their changes. None has passed CI
 | `8fa62761` | Concurrent writes to one key show whole | Its script and 320 simulator tests pass. Its golden files are not rewritten, and it adds a stop to the promise |
 | `d9c78979` | A phone ends a sync after 5 s if only a healing could make it current | It would end syncs early in quiet clusters too. Its test was never run |
 | `0157c0f0` | mimalloc for edges | [0 to 12% faster, for 7 to 33 MB](ticks.md) |
+
+## The last run of CI
+
+`6d29e789` passed in 15 min 41 s on 27 cores, with dependencies built, as had `1461fbd7` before it. Only this entry follows it. Two earlier runs failed on five tests:
+one of a route that it did not know, one of a cache's CPU that was rounded to zero, one of a message that had lost its advice, and the two about `stop-waiting`. The controls and the planted bugs were not played.
+The two cases of a doubled add passed in every run after their fix. No recorded history has been played since that fix.
