@@ -52,7 +52,8 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
   - `load` counts a sync that ends with a busy edge's stale list as finished, and does not require that any is current. Those syncs also shorten its waits. It should demand a current sync at every edge after the faults.
   - The simulator compares no phone that is told "current" while any lost total is unshared. It should excuse only those totals.
   - The test of a paused edge no longer checks its first list.
-- Two tests waited for keepers to be current after `stop-waiting`, which they may no longer say. A check agreed that both were wrong. One then stopped requiring the warning, since the check saw a race in that.
+- Two tests waited for keepers to be current after `stop-waiting`, which they may no longer say. A check agreed that both were wrong. One then stopped requiring the warning, since the check saw a race in that. A second check found it slightly looser for that: a leak of `by_mistake` that passes would be retried away. It should assert on one read.
+  The same check found the five former `known_issue_*` tests of fixed bugs as strict or stricter.
   It also suspects that an early `stop-waiting` after `restore --all` leaves edges not current, where waiting would not.
 - The simulator's judge is wrong in `sim --seals --first-seed 77320062`: for 74 ms after a full disk is freed, `has_run` takes its edge to have been healthy all along. By reading, `currency.rs` has the same gap. Neither is mended.
 - Books and dates have new optional records, and devices have rows, all within storage version 11. By reading, a folder of `8ec66f56` opens whole, but no such folder is archived. Nobody has traced what that commit does with a later device's unsent rows.
@@ -78,6 +79,6 @@ These commits are in the history, with none of their changes. None has passed CI
 
 ## The last run of CI
 
-`6d29e789` passed in 15 min 41 s on 27 cores, with dependencies built, as had `1461fbd7` before it. Only this entry follows it. Two earlier runs failed on five tests:
+`6d29e789` passed in 15 min 41 s on 27 cores, with dependencies built, as had `1461fbd7` before it. Only the journal has changed since. Two earlier runs failed on five tests:
 one of a route that it did not know, one of a cache's CPU that was rounded to zero, one of a message that had lost its advice, and the two about `stop-waiting`. The controls and the planted bugs were not played.
-The two cases of a doubled add passed in every run after their fix. No recorded history has been played since that fix.
+The two cases of a doubled add passed in every run after their fix. Only [the histories of rows](rows.md#an-independent-history) have been played since that fix.

@@ -40,7 +40,7 @@ No stored form and no message between edges is new, so the storage version stays
 Seven histories of rows under faults, with 3,823 writes, were recorded by someone who had written none of this (`faults/independent/rows`). One passed. Its judge was loosened after the first, to let an edit land on a concurrent insert that wins, and nobody has reviewed that.
 
 - **Adds counted twice, in three histories. That is fixed.** A device sends (2, 4] to one edge and (0, 4] to another. A second device relayed both edits to an edge without a keeper, whose overlay knew a batch only by where it began. It now leaves out the stamps that it has.
-  The first guess was that the batch lost its digest on the way. That is true, and is not the cause. The histories were not played again after the fix, and the simulator, which never found this, has no script for it.
+  The first guess was that the batch lost its digest on the way. That is true, and is not the cause. The same seven seeds were then played once each on `6d29e789`, with 3,971 writes: nothing doubled, five passed, and 7107 and 7112 each had an overruled insert that was not reported. The simulator, which never found the doubling, has no script for it.
 - **Inserts vanish unreported, and rows and adds come apart.** Those five cases are open.
 
 Six other histories passed, with lost disks, clones, slices and upgrades from `c662031f`, as did two loads. In one more a restored phone stayed in doubt. That is probably the changelog's case of a witness on the folder's volume, and was not confirmed.
