@@ -25,8 +25,8 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [a-keepers-state](a-keepers-state.md): one enum in place of eight fields, and why the ledger did not get much shorter
 - [three-disks](three-disks.md): when a total may leave an edge
 - [ledgers](ledgers.md), [gossip](gossip.md): between edges
-- [large-tables](large-tables.md): the start, the import and Python's rows, at a million rows
-- [tree-of-totals](tree-of-totals.md), [waves](waves.md), [a-thousand-edges](a-thousand-edges.md), [doing-less-when-late](doing-less-when-late.md), [what-a-healing-costs](what-a-healing-costs.md), [current-among-many](current-among-many.md), [edge-memory](edge-memory.md): at 30, 300 and 1,000 edges
+- [large-tables](large-tables.md), [bulk-writes](bulk-writes.md): the start, the import and Python's rows, at a million rows
+- [tree-of-totals](tree-of-totals.md), [waves](waves.md), [a-thousand-edges](a-thousand-edges.md), [doing-less-when-late](doing-less-when-late.md), [what-a-healing-costs](what-a-healing-costs.md), [slow-keepers](slow-keepers.md), [current-among-many](current-among-many.md), [stragglers](stragglers.md), [edge-memory](edge-memory.md): at 30, 300 and 1,000 edges
 - [tables-in-pages](tables-in-pages.md): catching up, backups and a cut-off edge, in bounded memory
 - [what-a-write-rests-on](what-a-write-rests-on.md), [counting-after-a-seal](counting-after-a-seal.md), [safe-or-in-doubt](safe-or-in-doubt.md): keeping what was confirmed
 - [safe-counts](safe-counts.md): which counts a phone is sent, and what a carrier may count in a partition
@@ -60,6 +60,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [silent-mistakes](silent-mistakes.md): an edited file, a misspelt role, and a device that may not read
 - [console](console.md): watching a thousand edges from one
 - [console-truth](console-truth.md): why the console said that all was well when it was not
+- [console-slices](console-slices.md): choosing a slice, offering only live edges, and boxes that fit their text
 
 **In a game**
 - [sdks](sdks.md): events are fetched, never called back; and the library's size
@@ -86,10 +87,11 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [slow-links](slow-links.md): playing a phone's link, and what that showed
 - [serving-packs](serving-packs.md): `sendfile` against TLS, and thousands of slow readers in bounded memory
 - [network-threads](network-threads.md): bursts that follow the link, tokens checked once, more threads, the allocator, and shared streams
+- [top-rate](top-rate.md): the highest rates, why they do not raise the returns per CPU-second, and shorter tails while a keeper is away
 - [ticks](ticks.md): spending the wait to save CPU, one connection for a return, and what is left of its cost
 - [what-a-connection-costs](what-a-connection-costs.md): the network's thread beside the floor, cold caches, and fewer wake-ups
 - [many-machines](many-machines.md): checking a load that a thousand machines play
-- [where-the-time-goes](where-the-time-goes.md): six runs on 56 to 176 machines, of which five failed, and why
+- [where-the-time-goes](where-the-time-goes.md): twelve runs on 56 to 176 machines, of which two passed, and why the others did not
 - [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [admission-and-large-jobs](admission-and-large-jobs.md), [a-backlog-that-outran-its-keeper](a-backlog-that-outran-its-keeper.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
 - [mutants](mutants.md), [reviewing-tests](reviewing-tests.md): whether the checks can fail
 - [exact-counts-test-review](exact-counts-test-review.md): whether the tests that the counting redesign changed are as strict as before
@@ -110,4 +112,5 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [costs-of-healing-and-tags](costs-of-healing-and-tags.md): what a return costs after healing and tagged messages, and storms with faults on a crowded machine
 - [slicing-views](slicing-views.md): where claims go in a plan, the index of slices, and what it costs
 - [releasing](releasing.md): a static command, an image with no base, the wheel, and naming a build
+- [compound-tallies](compound-tallies.md): several values, decimals, single assignment and distinct counts, as tallies that exist
 - [limits-and-absence](limits-and-absence.md): what the holder of a top K or a left join is sent, and one-off queries

@@ -53,6 +53,12 @@ Checking is not the cost. In a profile of the storm, the model's largest entry i
 replies is over half. The tool used 6.5 cores for 500 returns a second on the busy machine, and 1.9 for `steady.toml`. At that
 price 3,000 returns a second need more than this machine. We have since cut one of its three scans of the view, and not measured again.
 
+## How a light phone differs
+
+- In the history it uploads at a stop before its true time: stops are 5 minutes or 1% of the time offline apart, and 4 hours for earlier syncs. It is given a copy of a scout's last download before that time, so it returns needing slightly more than it should. `frontiers` counts the different downloads.
+- It does not count its own impressions against a cap, so the edge's answer must reflect them.
+- It carries no edits, never moves to another ledger, and does not remember which sources of packs have failed.
+
 ## What the first runs found
 
 The small run passed at once. `storm.toml` did not.

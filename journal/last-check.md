@@ -122,3 +122,57 @@ It now asks for all that *every* mate had, and excuses a silent one only for tho
 
 At `e8a2c44`, `storm-with-faults.toml` on seeds 16300 to 16302 finished all 281,796 syncs with nothing wrong, lost or doubled, and agreed within 1.8 s.
 Five of 206 planted bugs survived, and two more made a test hang.
+
+## One script
+
+Two rounds left this check undone, since it was a list of commands that each wanted the machine. It is now [`faults/last/check.py`](../faults/last/README.md).
+It reuses the fault cases' queue of cores. We chose against one job for each case, since `faults/run` would then read its catalogue a thousand times: it is handed each core as the histories finish.
+
+Writing it showed three gaps. The check of a release never installed the npm package, and took only the Python SDK from git. `cargo xtask upgrade --from` could not start an edge of `c662031f`, which refuses `founded` in `cluster.toml`.
+And nothing took that release's data through a rolling upgrade under load: the archived samples are all of stopped clusters. `upgrade.py` does, and found nothing wrong with `6d29e789` in two runs.
+We had meant it to show that a follower resumes from its slot. A follower's slot is temporary, so there is none to resume from.
+
+### What a load could hide
+
+| Gap | Now | Not chosen |
+|---|---|---|
+| A load passed though no sync ended current | Without faults each must. From 15 s after the last fault, an edge at which five syncs began must have ended one current. Every edge must also call a last sync current. | Last syncs alone: they would pass a cluster that recovers only once the load stops. |
+| The first 20 wrong answers hid all others | Findings are counted by kind. An answer that was not called current is judged a second time, against the last agreement, which tells stale from wrong. | Going by the flag alone: it would call an invented row stale. |
+| Counters were not judged unless every sync finished and all edges agreed | Each edge's last counters are held against all that was sent, and all that was called safe. | One total for each edge, which is 8 bytes and not one or two a campaign: errors would cancel. |
+
+## This release
+
+The script ran once on `0516b575`, the last change to the product, from seed 9400. Parts 3, 5 and 6 ran on `6b34b522`, which is five small changes earlier; 3 and 6 on a quiet machine. **Parts 1, 2 and 3 each have a failure, and part 6 missed its targets.**
+
+| Part | Result |
+|---|---|
+| 1. Histories | 23 of 24 passed. None has a browser. |
+| The same for compound tallies, top K and absence: `faults/independent/views`, seeds 9431 and 9432 | One passed. The other showed a row's maximum before its counters, in current reads. |
+| 2. Cases | As expected in CI, on that commit |
+| 2. Controls | All 461 passed |
+| 2. The simulator's sweep | **1 of 3,120 failed:** an edge was current without an edit. It is a known issue. |
+| 2. Planted bugs | Of 12 drawn from 580, 10 were caught. `no-batch-is-a-probe` and `edits-leave-before-their-batch` survived. |
+| 3. `storm-with-faults.toml` | Passed: 94,111 syncs, a p99 of 1.8 s, and agreement 9.9 s after the faults |
+| 3. `split-light.toml`, 1,000 edges | **Failed** on 16 stale answers that said so. All 4,022 syncs finished, and edges agreed after 23.6 s. |
+| 4. An upgrade from `c662031f` under load | Passed, with old games, with new ones, and with its folders, stamps, backup, spools and queues |
+| 5. Packages | Passed on `6b34b522`: the command, C, Unity, Kotlin, the wheel, npm and the image. `cargo xtask release` took 58 minutes on three cores. The installs from git passed on an earlier commit, and were not run again. |
+| 6. Against `c662031f` | [1.36, 1.50 and 1.49 times](../docs/reference/performance.md#a-return) its returns per CPU-second. The target was 2.1. The p99 missed its 250 ms in all three runs. |
+| 6. Against the first complete version, each with its own tool and `storm.toml` | 502 and 584 against 120, 97 and 107. Our third run was stopped for want of time. Two of that version's runs had wrong answers. |
+
+`compare` was not run beside Redis and PostgreSQL.
+
+| Histories | Promises | Checked; held |
+|---|---|---|
+| Counts and tables | Nothing lost; nothing twice; whole writes; only safe is called safe; no read exceeds what was written; none goes backward; later edits win; tokens; streams; "current"; caps; nothing refused for want of a network; commands run again; agreement | 11; 11 for each |
+| | A view equals its SQL | 11; 10 |
+| Slices | The eight of `faults/independent/README.md` | 3; 3 for each |
+| Rows | The nine there | 8; 8 for each |
+| A crossing, and a starved edge | | 2; 2 |
+
+**The sweep's failure is older than this release's last changes, and not rare.** We then played `sim --slow-edges --changes --first-seed 9420 --seeds 600`. Six failed at `0516b575`: 9443, 9794, 9989, 9991, 9998 and 10019. Six failed at `6d29e789` too, five of them the same.
+Four of the former were current without an edit or a count. One said that it had caught up without all that a mate had, and one could not tell that it was behind. None is traced, so the judges may be at fault in some.
+
+**The view of seed 9401.** An edge had just woken from a pause. While it was read, it took an update of a row, and then an earlier delete of that row which it had missed. The view equals the tables with the update and without the delete, which is a state that the edge had.
+The judge lets only a later write end a passing row. So we take the judge to be wrong, but nobody else has checked that, and it is unchanged.
+
+**The maximum before its counters** had been found before. We changed the manual and not the product: a compound tally's row now promises only what any write to several tallies does. The script still holds it to "all or none".

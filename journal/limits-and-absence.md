@@ -16,8 +16,17 @@ So a key that is passed is taken out of the feed, in the way that the bound of a
 
 A claim or the date may choose among the keys, and an edge knows neither. So leaders are kept for each value of the columns that such a test reads. A reader takes whole groups, and the first K of a union lie among the first K of its parts.
 
-A `MAX` keeps its edition, since a game of `c662031f` asks for that one and finds the same maximum among fewer keys. One gap is left: if a file changes such a view from `MAX` to `SUM`, that game sums the few keys until its download ends.
+A `MAX` keeps its edition, since a game of `c662031f` asks for that one and finds the same maximum among fewer keys. That left a gap: if a file changed such a view from `MAX` to `SUM`, that game summed the few keys until its download ended.
 That was seen by hand, with one edge and 270,001 keys. The game had been sent two leaders, 5 and 7, and its link was cut after 300 KB of 1.9 MB. It then showed 12, where the maximum was 7 and the sum 270,011. A later game showed 7. Both syncs failed, and both next ones were current and right. Killing the game in its sync never showed 12, in seven tries.
+
+| Cure | Why, or why not |
+|---|---|
+| Refuse such a change in `apply` | It was allowed, and a game that is offline can skip a file in between. |
+| Another edition for a `MAX` | A new game would not be current at an edge of `c662031f`. |
+| A second feed for old games | Twice the memory, and a cursor must not cross from one to the other. |
+| An edge publishes the view as `c662031f` did, for everybody, from the first request that lacks a feature until it restarts | Chosen. It is the path that a changed file takes. New games at that edge lose the saving, and pay what they did before. |
+
+The rounded counts of `n * price < budget` had the same gap, and have the same cure.
 
 The random tests found two bugs in the first version. The last leader's own rise was dropped when only the tie rule read its value. And a preview for a slice ranked the keys of other readers' groups, and would have sent them.
 
@@ -61,7 +70,3 @@ The tables' changes are inserts. A delete also costs a holder its one pass over 
 
 `n * price < budget` is true for a range of counts, whatever the signs, and ends where the product overflows. So it is two limits of the gate that `n < cap` has.
 Rewriting it as `n < budget / price` was ruled out: that is wrong for a remainder and for a price of zero or less, and would change the edition.
-
-## Not built
-
-Several values in one tally, decimal counters, an estimate of distinct keys, and a single-assignment kind each need a new form of write in every SDK and in the export. `docs/building/recipes.md` has a way round each.

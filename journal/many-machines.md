@@ -74,3 +74,13 @@ One machine can offer 300 edges a fiftieth of the target, so these were written 
 
 1. Do 300 edges keep exact counts, heal themselves, and hold their cost and their waits at 67,000 returns a second, with real disks and links? Where does the time go there?
 2. Do 1,000 edges at 6,700 a second get through splits and power cuts, and agree within 60 s? Is cap lag still 32 s?
+
+## Questions for the second runs
+
+[The first runs](where-the-time-goes.md) failed in ways that one machine shows only in part: it cannot give 300 edges their load, nor real links.
+
+1. With the cures for slow edges and for retries, do 300 edges at a quarter of the rate stay current, and agree after the split? If not, what do their metrics say?
+2. Do 1,000 edges at 6,700 returns a second now get as far as their faults, and through them?
+3. At what share of 67,000 returns a second does that load pass?
+
+After the first two of those runs, a fourth was added. Are the slow edges slow because the load tool beside them takes their CPU, which no real phone does? So some runs confine the tools to three cores of each machine.

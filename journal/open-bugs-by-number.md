@@ -48,16 +48,10 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 
 ## Tests that are still owed
 
-- An independent review found three checks weaker, and none is mended:
-  - `load` counts a sync that ends with a busy edge's stale list as finished, and does not require that any is current. Those syncs also shorten its waits. It should demand a current sync at every edge after the faults.
-  - The simulator compares no phone that is told "current" while any lost total is unshared. It should excuse only those totals.
-  - The test of a paused edge no longer checks its first list.
-- Two tests waited for keepers to be current after `stop-waiting`, which they may no longer say. A check agreed that both were wrong. One then stopped requiring the warning, since the check saw a race in that. A second check found it slightly looser for that: a leak of `by_mistake` that passes would be retried away. It should assert on one read.
-  The same check found the five former `known_issue_*` tests of fixed bugs as strict or stricter.
-  It also suspects that an early `stop-waiting` after `restore --all` leaves edges not current, where waiting would not.
-- The simulator's judge is wrong in `sim --seals --first-seed 77320062`: for 74 ms after a full disk is freed, `has_run` takes its edge to have been healthy all along. By reading, `currency.rs` has the same gap. Neither is mended.
-- Books and dates have new optional records, and devices have rows, all within storage version 11. By reading, a folder of `8ec66f56` opens whole, but no such folder is archived. Nobody has traced what that commit does with a later device's unsent rows.
-- The planted bugs of rows have not been played, nor has the return been timed with and without rows and the new views.
+- Under faults, a sync that ends with a busy edge's stale list still shortens a load's waits. No test doctors a run of `load` so that its edges are not current or disagree: only `attach check` has those.
+- A check suspects that an early `stop-waiting` after `restore --all` leaves edges not current, where waiting would not.
+- No archived folder of storage version 11 has an agreed date or a closed day. Nobody has traced what `8ec66f56` does with a later device's unsent rows.
+- Five of the planted bugs of rows have not been played, nor has the return been timed with and without rows and the new views.
 - The judge of `sim --order` excuses an edge that is catching up, which answers no read. That was added after one history failed, whose cause was not confirmed. It judges no history with a lost disk.
 - Eleven planted bugs still survive. Most of those that were lately added or moved only compile, and have not been played.
 - A history with two lost disks, in which a list lacked a safe count, did not show again in about 1,650. It is not reproduced, and so not known to be fixed.
@@ -65,7 +59,16 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 - `an_edge_takes_no_batch_until_it_has_heard_the_rules…` went with the first cure of 29, and `a_restart_does_not_forget_that_a_bound_may_hide_adds` after the promises about splits were restated. The latest review of changed tests covered neither.
 - No check has judged these stops forced: a token adds up only for its last 64 adds; a stamp that rests on absent edits shows its adds first; devices may get the parts of a saved write apart; a copy may deliver a refused write before its ledger has heard of the refusal.
 - The replay of `c662031f`'s transcripts supplies empty answers to a check's new inquiries, so it does not show that such an edge answers them.
-- No test shows that `status` tells two builds apart, or that an upgraded follower resumes from its slot.
+
+Reviews of the latest changes left these:
+
+- The judge of `faults/independent/rows` is looser than before the rule for inserts changed. It excuses a value that returns at any key that had a delete, and no longer demands a report. An earlier form caught 406 of 415 planted rollbacks, where the old judge caught all. Its histories' passes say that much less.
+- The lattice's test of crowded keys trusts the code's own word on what it has forgotten. `phone-carries-a-row-without-its-add` is a race, and can pass without meeting its fault.
+- The simulator's judges excuse an edge whose full disk has just been freed. A review accepted that.
+- No test shows that a dropped message counts as a sign of life, that a saved import stamps nothing early, that an import's token can be empty, or that edges which lost their witnesses await a destroyed one.
+- A row of a closed day expires, and is reported, while the adds of its call count. An independent check saw that, and it has no test.
+- Of four tests that were replaced, a review found two stricter and one as strict. `an_insert_stands_until_a_write_has_seen_it` is stricter but for one corner: it excuses an insert behind 32 later ones, which is a known issue.
+- Many of the new tests of speed and of slow edges were never seen to fail.
 
 ## Written, and not merged
 
@@ -74,11 +77,12 @@ These commits are in the history, with none of their changes. None has passed CI
 | Commit | What | State |
 |---|---|---|
 | `8fa62761` | Concurrent writes to one key show whole | Its script and 320 simulator tests pass. Its golden files are not rewritten, and it adds a stop to the promise |
+| `b4e25ddf` | The cures for slow edges, with a switch for each | [What each gains](stragglers.md) |
+| `6a7ad9a7` | zlib-rs for packs | [Too small a gain](top-rate.md) |
+| `c976367c` | Three cases in which edges of storage version 11 lose rows beside later ones | They need a build of `6d29e789`, which is no release |
 | `d9c78979` | A phone ends a sync after 5 s if only a healing could make it current | It would end syncs early in quiet clusters too. Its test was never run |
 | `0157c0f0` | mimalloc for edges | [0 to 12% faster, for 7 to 33 MB](ticks.md) |
 
-## The last run of CI
+## The last runs of CI
 
-`6d29e789` passed in 15 min 41 s on 27 cores, with dependencies built, as had `1461fbd7` before it. Only the journal has changed since. Two earlier runs failed on five tests:
-one of a route that it did not know, one of a cache's CPU that was rounded to zero, one of a message that had lost its advice, and the two about `stop-waiting`. The controls and the planted bugs were not played.
-The two cases of a doubled add passed in every run after their fix. Only [the histories of rows](rows.md#an-independent-history) have been played since that fix.
+`a7c6fa26` passed, and only documents have changed since. `0516b575` had passed in 16 min 15 s on 29 cores, with dependencies built. Two runs before it failed. The first did on a link in a comment, a flipped bit that read as storage version 12, and a backup's log that had grown. The second did on two simulated scripts, and one change was taken out for each. [The last check](last-check.md#this-release) followed.

@@ -37,7 +37,7 @@ Syncs per CPU-second, with witnesses on disk, and every answer right. **Each fig
 | mimalloc without them, purging after 25 ms. **Not kept** | `storm.toml` at 1,300 | 647, 673, 716 | 684, 684, 628 |
 | | `mobile.toml` | 331, in 245 MB | 342, in 264 MB |
 
-With the core's changes of the same day, [that is 1.5 times `c662031f`](../docs/reference/performance.md#a-return). The target was 2.1.
+With the core's changes of the same day, that is 1.5 times `c662031f`: 647, 673 and 716 against 451, 447 and 435. The target was 2.1.
 `mobile.toml` took 245 MB against 238, and a fourth return 1.271 MB against 1.264, in one run each. Its waits were level. Resident memory was 1 to 7 MB higher in most loads, which we have not traced.
 
 A server's safe add on an open connection took 14.5 and 7.5 ms at the median while twelve subjects kept connecting to each of three edges, and 13.4 and 16.5 ms without them, on a crowded machine.

@@ -69,7 +69,8 @@ We had rejected the own total as a prior, since it may count an earlier commit o
 
 ## What is left
 
-- **Concurrent writes to one key can show both edits and one add,** with no fault. Commit `8fa62761` has a fix, under which the script passes: each such add travels with a prior, in its batch and in answers, and the overlay shows their sum. Its golden files are not rewritten, and it has not run on real edges.
+- **Concurrent writes to one key can show both edits and one add,** with no fault. Commit `8fa62761` has a fix, under which the script passes: each such add travels with a prior, in its batch and in answers, and the overlay shows their sum. It has not run on real edges, and a review did not take it. Its bound is sound, but it gives no priors to a device's call, a write of over 64 keys, or an edge that has restarted, so the bug would stay.
+  And every write with an edit and an add would pay, by an amount that nobody has measured: each answer scans the last five seconds of such adds, and each turn sorts those of a busy key. It also stops judging edges that are catching up, after a failure that was not traced.
   To raise the count whenever an edit first shows would need no prior, but would double the adds of a deferred stamp.
 - **A capped prior can count the stamp itself.** The edge has heard 1 and reaches no keeper, and the stamp's prior is 1. In one history both are the same plain add, and it must show 2. In the other the prior is a tied add, its total is an earlier commit of the stamp, and it must show 1.
   The edge has the same bytes in both. So only the second prior would tell them apart, and this is not forced.

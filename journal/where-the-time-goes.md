@@ -1,6 +1,7 @@
 # Where the time goes at full size
 
-**The target is not met, and the brief's own 1,000 edges failed too.** One run of six passed, at a twentieth of the rate and with no fault. Exact counts are shown only for that one.
+**The target is not met.** Of [the last six runs](#the-second-runs) one passed, with faults, at a tenth of the rate. The brief's 1,000 edges counted exactly and agreed in time, but half of their syncs were not current.
+Of the first six, below, one passed, at a twentieth of the rate and with no fault.
 [The questions](many-machines.md#questions-for-the-runs-at-the-full-rate) were written down first. The work on speed began beside run A, from a profile of five edges, and took in A's profile when it came.
 
 ## The runs
@@ -80,3 +81,61 @@ Percent of one core, the mean over the edges, from `workloads/hosts/sample.py`. 
 - That the tool's cost was known. It reached its own edge by the machine's address, ran out of ports, and spent 41% of a machine in `connect`.
 - That one thread could check a run. It now takes slices of 10 ms on all cores: three minutes for E, on eight.
 - The check keeps only its first 20 findings, and those about the end come first. So it hid what the others were.
+
+## The second runs
+
+These followed [the cures for slow edges](stragglers.md) and [for slow keepers](slow-keepers.md), and asked [these questions](many-machines.md#questions-for-the-second-runs). Each was made once, on 110 machines of eight cores, 40 ms apart, with the loads and faults of E and F.
+`1e503ed7` has the first cures, and thin LTO. `6ed731f9` has all of them, and no LTO. Each edge's metrics were also read every 5 s.
+
+**J, K and L are easier than G, H and I.** Their load tools were confined to three cores of each machine, since no real phone takes an edge's CPU. So only G and I compare the code alone, and on different machines.
+
+| | G | H | I | J | K | L |
+|---|---|---|---|---|---|---|
+| Edges' code | `1e503ed7` | `1e503ed7` | `6ed731f9` | `6ed731f9` | `6ed731f9` | `6ed731f9` |
+| Edges; returns a second | 300; 16,750 | 1,000; 6,700 | 300; 16,750 | 300; 16,750 | 300; 6,700 | 1,000; 6,700 |
+| Seed | 6201 | 6202 | 6203 | 6205 | 6206 | 6204 |
+| Verdict | Failed | Failed | Failed | Not checked | **Passed** | Failed |
+| Syncs finished, of those due | 97.4% | 95.8% | 97.9% | | all 1,458,023 | all 1,447,007 |
+| Ended current | 3.9% | 3.4% | 2.3% | | 84% | 49% |
+| Edges current from 20 to 50 s, before any fault | 0% | 0.2% | 0% | 9% | 100% | 90% |
+| Last return: half of the machines; 90%; all, s | 143; 220; 250 | 249; 250; 250 | 171; 215; 250 | | 124; 129; 141 | 181; 182; 187 |
+| The least, which is the load's pace | 120 | 180 | 120 | | 120 | 180 |
+| Last sync, where 180 is the least | 206; 236; 250 | 250; 250; 250 | 202; 236; 250 | | 183; 187; 189 | 184; 187; 190 |
+| Agreement after the last fault, s | none in 60 | none in 60 | none in 60 | | 12.9 | 37.7 |
+| Until safe with a list: p50, ms; p99, s | 212; 102 | 186; 30 | 278; 88 | | 138; 19 | 147; 38 |
+| A typical wait: in the tool; connecting; request; pack, ms | 3; 10; 207; 12 | 4; 58; 370; 15 | 4; 51; 298; 15 | | 2; 5; 124; 7 | 3; 6; 163; 12 |
+| The slowest 1%: the same, s | 120; 6.8; 4.5; 4.8 | 6.8; 21; 7.7; 15 | 106; 7.6; 3.8; 4.2 | | 22; 1.9; 1.3; 1.2 | 12; 8.9; 3.3; 5.2 |
+| Cap lag: p50; p99, s | 14; 190 | 116; 194 | 10; 208 | | 2.7; 47 | 24; 102 |
+| Edges' CPU for a sync, ms; over the limit of 0.65 | 5.7; 9 | 22; 34 | 6.4; 10 | | 6.3; 10 | 19; 29 |
+| The core's thread when calm: computing; on disk; waiting for a core, % | 15; 11; 4 | 9; 13; 10 | 16; 10; 4 | | 8; 5; 0 | 8; 7; 4 |
+| Sockets and links: computing and sending; waiting for a core, % | 13; 10 | 6; 14 | 14; 9 | | 7; 1 | 4; 6 |
+| Machines: idle; taken by the host, and at most, % | 45; 16, 66 | 27; 16, 57 | 48; 15, 64 | | 70; 7, 51 | 41; 9, 45 |
+| Lost; doubled | 0; 0, as bounds | see below | 0; 0, as bounds | | 0; 0 of 4.0 billion | 0; 0 of 6.1 billion |
+
+The tools stop at 250 s. The rest of an edge's time was spent waiting for work.
+
+- **G and I.** No counter was above what was sent, or below what was called safe, at the 293 edges that were read. The check found 1,827 and 100 stale answers that said so, and none that was called current.
+  It also found 374 and 6 last lists that differed from one edge's last tables. Those were read while 143 and 277 machines still disagreed, which we take for the cause, and did not trace. In I six edges whose power was cut still awaited the destroyed edge at the end.
+- **H** did not collapse as F had, and `status` showed all edges agreed after the tools had stopped. No counter was too high, and one edge was one impression short when it was read.
+  Its 449 backward reads are by the check's rule that a phone's earlier list was fresh. In all ten that we read, a campaign came back by a real edit, which a stale list had lacked.
+- **J** lost the histories of the machines whose power was cut, by a mistake of ours in collecting them. The other edges' metrics say that all were current from about 15 s after the healing.
+- **K's** cap lag was 3.3 s at p99 away from faults. The load ended before the check's 15 s of grace, so no sync was held to being current after the faults; the metrics say that the edges were, within 10 s of the healing.
+- **L** failed only because three edges ended none of their syncs as current after the faults. No edge was current for 40 s, from just after the edges whose power was cut came back. That is not traced.
+
+The cores for a million phones in [the manual](../docs/operating/scale.md#the-full-size) are a sync's CPU times 1,667 returns a second.
+
+### Why the last were last
+
+A slower machine, again. In H's first minute, each of the five ledgers that were blamed most had a keeper on **one** machine, which lost 57% of its time. Their mates' evidence about those keepers was just too old, and so nobody was current. Had that machine been dead, it would have been excused.
+In G and I the slow keepers were 20 to 50 s behind their mates, with a quarter of a core each. The slowest 1% of syncs waited mostly in the tool on such machines.
+
+### What stands in the way
+
+1. **"Current" is still an AND over every keeper that is not silent.** The cures take totals around a slow relay, and lighten a slow keeper. They do not pass by a keeper that is seconds late. That needs a slow keeper to take no write which only it would know of, so that it can be excused as a dead one is.
+2. **A sync costs ten times its limit among 300 edges, and 1.3 ms among five.** In G, 3.6 million syncs caused 10 million copies to stand-ins. An edge's fixed cost is also spread over few syncs there.
+3. **The tool's own cost,** which is as much as the edges', and what the hosts take. We have no run at these rates on machines that had their cores to themselves.
+
+### Wrong guesses
+
+- That a cure which took 300 simulated edges from 0.1% to 100% current, and 66 real ones from 14% to 100%, would hold here. It changed nothing at a quarter of the rate: G and I are no more current than E.
+- That E's failure to agree came from its change of layout. It came from three starved keepers.

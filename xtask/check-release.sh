@@ -1,14 +1,15 @@
 #!/bin/bash
-# check-release.sh FOLDER, which `cargo xtask release --check` runs.
+# check-release.sh FOLDER | --from-git. `cargo xtask release --check` runs both.
 #
-# Installs each file of a release as docs/operating/installing.md says, outside the checkout. With
-# each, a device fetches its ads and hands over an impression, and the edges must count it once.
+# Installs each file of a release, or each part that a git URL gives, as docs/operating/installing.md
+# says, outside the checkout. With each, a device fetches its ads and hands over an impression, and
+# the edges must count it once.
 set -euo pipefail
-dist=$(realpath "$1")
+dist=$([ "$1" = --from-git ] || realpath "$1")
 checkout=$(realpath "$(dirname "$0")/..")
 work=$(mktemp -d)
 # Cargo points this at its own folders, where another build of the library may lie.
-unset LD_LIBRARY_PATH "${!DRIFTWOOD_@}"
+unset LD_LIBRARY_PATH CARGO_TARGET_DIR "${!DRIFTWOOD_@}"
 export DRIFTWOOD_WITNESS_DIR=$work/witnesses PATH=$work/bin:$PATH
 cd "$work"
 
@@ -61,25 +62,50 @@ return_by_example() {
     counted "$1"
 }
 
-# check_python NAME WHAT-PIP-INSTALLS
-check_python() {
+# install_python NAME WHAT-PIP-INSTALLS
+install_python() {
     python3 -m venv "$1"
     "$1/bin/pip" install --quiet --disable-pip-version-check --no-cache-dir "$2"
-    return_by_example "$1" "$work/$1/bin/python" "$work/example.py"
 }
 
-(cd "$dist" && sha256sum --check --quiet SHA256SUMS)
+# start_cluster NAME, with the command that has been installed.
+start_cluster() {
+    version=$(driftwood --version | cut -d' ' -f2-)
+    echo "Checking $version"
+    driftwood cluster up app.sql --edges 3 >cluster.log &
+    cluster=$!
+    fill >/dev/null
+    edge=$(grep -om1 'https://[0-9.:]*' cluster.log)
+    return_by_command app.sql >/dev/null
+    counted "$1"
+}
+
+# A program outside the workspace, which therefore has neither its lock file nor its profiles.
+install_rust() {
+    cargo new --quiet --vcs none rust
+    cp "$checkout/crates/driftwood/examples/show_one_ad.rs" rust/src/main.rs
+    env -C rust cargo add --quiet driftwood --git "$1"
+    env -C rust cargo build --quiet
+}
+
 cp "$checkout"/{examples/pinecrest/app.sql,sdk/python/example.py} .
 
+if [ -z "$dist" ]; then
+    echo "Building the command, the Rust crate and the Python SDK from the last commit. That takes some minutes."
+    url=file://$checkout
+    cargo install --quiet --locked --root "$work" --target-dir built --git "$url" driftwood-cli &
+    install_rust "$url" &
+    install_python pip-from-git "git+$url#subdirectory=sdk/python" &
+    for build in $(jobs -p); do wait "$build"; done
+    start_cluster command-from-git
+    return_by_example rust-from-git "$work/rust/target/debug/rust"
+    return_by_example pip-from-git "$work/pip-from-git/bin/python" "$work/example.py"
+    exit
+fi
+
+(cd "$dist" && sha256sum --check --quiet SHA256SUMS)
 install -D "$dist"/driftwood-*-linux-"$(uname -m)" bin/driftwood
-version=$(driftwood --version | cut -d' ' -f2-)
-echo "Checking $version"
-driftwood cluster up app.sql --edges 3 >cluster.log &
-cluster=$!
-fill >/dev/null
-edge=$(grep -om1 'https://[0-9.:]*' cluster.log)
-return_by_command app.sql >/dev/null
-counted command
+start_cluster command
 
 tar -xzf "$dist"/driftwood-c-*.tar.gz
 link=(-Idriftwood-c -Ldriftwood-c -ldriftwood_sdk "-Wl,-rpath,$work/driftwood-c")
@@ -108,8 +134,15 @@ classes="$work/kotlin/target/classes:$work/kotlin/target/dependency/*"
 expect "$version" java -cp "$classes" VersionKt
 return_by_example kotlin java -cp "$classes" ExampleKt
 
-check_python wheel "$dist"/driftwood-*-manylinux_*.whl
+install_python wheel "$dist"/driftwood-*-manylinux_*.whl
+return_by_example wheel "$work/wheel/bin/python" "$work/example.py"
 expect "$version" wheel/bin/python -c 'import driftwood; print(driftwood.version())'
+
+mkdir npm
+echo '{ "type": "module", "private": true }' >npm/package.json
+env -C npm npm install --silent --no-audit --no-fund "$dist"/driftwood-npm-*.tgz
+cp "$checkout/sdk/javascript/example.js" npm
+return_by_example npm node "$work/npm/example.js"
 
 # No container is started. The image is unpacked, and its command is run on loopback with the image's
 # arguments and environment, whose paths are moved under the unpacked root.
@@ -131,13 +164,6 @@ check_image() {
     return_by_command "$root/etc/driftwood/app.sql" >/dev/null
     counted "image, unpacked"
 }
-
-if [ -e "$checkout/.git" ]; then
-    echo "Building the Python SDK from the last commit, as pip does. That takes some minutes."
-    check_python pip-from-git "git+file://$checkout#subdirectory=sdk/python"
-else
-    echo "SKIPPED: pip from a git URL, since this is no clone"
-fi
 
 # The image's edge takes the cluster's first port.
 kill "$cluster"

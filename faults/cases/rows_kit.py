@@ -1,5 +1,6 @@
 """What the cases about rows that devices write share."""
 
+import time
 from collections.abc import Callable
 from subprocess import CompletedProcess
 
@@ -16,11 +17,24 @@ def notes(c: Cluster, seat: int = 0) -> list[str]:
     return [row["note"] for row in c.ask(seat, "/v1/relations/orders")["rows"]]
 
 
+def order(key: str, note: str) -> dict[str, object]:
+    return {"op": "insert", "variable": "orders", "row": {"id": key, "note": note}}
+
+
+def churn(phone: Phone, key: str, times: int, clock: str = "+0") -> None:
+    """Inserts the key and deletes it again, so many times."""
+    for _ in range(times):
+        for words in ("insert", "orders", f"id={key}", "note=draft"), ("delete", "orders", key):
+            phone(*words, check=True, prefix=("faketime", "-f", clock))
+
+
+def settle(*phones: Phone) -> None:
+    for phone in phones * 2:
+        phone("sync", check=True)
+        time.sleep(1)
+
+
 def is_reported(phone: Phone, note: str) -> bool:
     """Whether the phone lists an insert with this note as overruled."""
     said = phone("undelivered", check=True).said
     return "overruled" in said and note in said
-
-
-def order(key: str, note: str) -> dict[str, object]:
-    return {"op": "insert", "variable": "orders", "row": {"id": key, "note": note}}

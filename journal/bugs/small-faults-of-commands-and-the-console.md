@@ -11,6 +11,6 @@
 | Long texts and operators were clipped, and spaces collapsed | Fixed sizes | Texts wrap, and an operator grows when it is clicked or has the focus | `long_texts_and_operators_can_be_read_whole_and_next_keeps_the_focus` |
 | Next lost the focus | It is disabled while a page is read | It takes the focus back | The same |
 
-**What is left.** The console still offers an edge that died with its own, or while the cluster's page was not open. To ask other edges, its content policy would have to let it connect to other origins. A large graph still opens whole, and so small.
+**What was left,** a dead edge on offer and a graph too small to read, [is fixed](../console-slices.md).
 
 **Cost.** A large commit can wait for other writes, and is refused as `overloaded` after 10 s. An earlier export of one text column needs quotes around a row of spaces.

@@ -209,3 +209,31 @@ Inject your faults. When a machine has lost power, give it the first and last co
 ```sh
 driftwood-lab attach check */history --tables tables --faults faults.toml
 ```
+
+## Real machines, at `49517ec1` and `d8142d18`
+
+The first column is of the earlier commit. [The method](../where-the-time-goes.md) is that of runs C to F.
+
+| Edges; machines | 300; 56 | 300; 176 | 300; 176 | 1,000; 110 |
+|---|---|---|---|---|
+| Returns a second | 3,350 | 16,750 | 67,000, the target | 6,700 |
+| Faults | none | a lost edge, a power cut, a split | a lost edge | a power cut, a split |
+| Syncs finished; ended current | all; all | 99%; 4% | about 60%; 1% | 76%; 2% |
+| Impressions lost; doubled | 0; 0 | not judged | not judged | not judged |
+| Answers that the check refused | 0 | 2,810 | 727,441 | 1,763 |
+| Until safe with a list: p50; p99 | 129 ms; 1.0 s | 151 ms; 29 s | 1.0; 37 s | 1.0; 106 s |
+| Cap lag: p50; p99 | 1.9; 3.0 s | 9.6; 187 s | 26; 133 s | 172; 244 s |
+| Impressions past a cap | 0.14% | 0.28% | not measured | 1.1% |
+| Time to agree | 0.5 s | over 60 s | ended by hand | over 60 s |
+| Edges' cores for a million phones that return within ten minutes | 14 | 12 | 8 | 88 |
+
+## `split-light.toml` on one machine, at `98ce41c8`
+
+| | 500 edges (`--scale 0.5 --tool-cores 3`), two runs | 1,000 (`--tool-cores 2`), three runs |
+|---|---|---|
+| An edge's CPU when calm, ms/s | 14; 13 | 19; 18; 19 |
+| CPU-seconds of the load | 1,574; 1,604 | 4,162; 4,166; 4,668 |
+| Agreement after the last fault, s | 14.8; 15.5 | 25.7; 27.0; 32.2 |
+| Reads that were [later than the tool allows](../../docs/known-issues.md#counts-were-late-among-1000-edges-on-one-machine) | 0; 0 | 0; 0; 815 |
+
+At `1ca1b27b`, 200 edges on five cores (`--scale 0.2 --edge-cores 5`) passed on three seeds, and agreed after 13 to 15 s.

@@ -81,3 +81,27 @@ device.close()
         "{output:?}"
     );
 }
+
+#[test]
+fn a_python_game_reads_many_rows_and_keeps_its_collector_as_it_was() {
+    const GAME: &str = r#"
+import datetime, driftwood, gc, sys
+device = driftwood.Device(
+    "device", witness_folder="witness", edges=[sys.argv[2]], ca_pem=sys.argv[1], sync_interval=None,
+    sql="CREATE TABLE t (id BIGINT PRIMARY KEY, day DATE) WITH (writers = 'devices'); GRANT ALL ON t TO a;",
+    token="e30.eyJpc3MiOiJsb2dpbiIsImF1ZCI6ImdhbWUiLCJzdWIiOiJhIn0.", role="a",
+)
+rows = [(id, datetime.date.fromordinal(700_000 + id) if id > 600 else None) for id in range(10_240)]
+for start in range(0, len(rows), 512):
+    device.write(*[driftwood.Write.insert_row("t", {"id": id, "day": day}) for id, day in rows[start:start + 512]])
+for limit in (0, 512, None):
+    assert device.rows("t", limit=limit) == rows[:limit] and gc.isenabled(), limit
+gc.disable()
+assert device.rows("t")[-1].id == 10_239 and not gc.isenabled()
+device.close()
+"#;
+    let (folder, edges) = (programs::bundle(Language::Python), Edges::stopped("", 1));
+    let mut game = Command::new("python3");
+    game.current_dir(&folder).args(["-c", GAME, &edges.operator_profile().ca, &edges.url(0)]);
+    programs::output_of(&mut game);
+}

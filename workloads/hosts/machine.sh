@@ -81,7 +81,7 @@ play() {
     await_exit tool
     kill "$sampler"
     cp tool/history results/
-    [ -e destroyed ] || cp tool/tables results/
+    [ -e destroyed ] || [ ! -e tool/tables ] || cp tool/tables results/
 }
 
 case ${1:-} in

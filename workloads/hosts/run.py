@@ -162,12 +162,13 @@ def declare_faults(run: Path) -> str:
 
 def check(args: argparse.Namespace) -> None:
     run: Path = args.run
-    tables = next(run.glob("machine-*/results/tables"), None)
-    if tables is None:
+    histories = sorted(run.glob("machine-*/results/history"))
+    if not histories:
         sys.exit(f"{run} has no results; copy each machine's `results` into its folder there")
     (run / "faults.toml").write_text(declare_faults(run))
-    histories = sorted(run.glob("machine-*/results/history"))
-    options: list[str | Path] = ["--tables", tables, "--faults", run / "faults.toml", "--json"]
+    options: list[str | Path] = ["--faults", run / "faults.toml", "--json"]
+    if tables := next(run.glob("machine-*/results/tables"), None):
+        options += ["--tables", tables]
     sys.exit(subprocess.run([run / "bin/driftwood-lab", "attach", "check", *histories, *options]).returncode)
 
 

@@ -19,7 +19,7 @@ mod shell;
 mod tools;
 mod upgrade;
 
-use std::process::ExitCode;
+use std::{num::NonZeroUsize, process::ExitCode};
 
 use clap::Parser;
 
@@ -66,6 +66,12 @@ enum Chore {
         /// Only check that every planted bug compiles.
         #[arg(long, conflicts_with = "names")]
         check: bool,
+        /// Only build the tests, for a later run.
+        #[arg(long, conflicts_with_all = ["names", "check"])]
+        build: bool,
+        /// How many to play at once. Each should have about three cores.
+        #[arg(long, default_value = "1")]
+        jobs: NonZeroUsize,
     },
     /// Build the npm package without Node's addon, in target/npm/package.
     #[command(hide = true)]
@@ -94,7 +100,8 @@ fn main() -> ExitCode {
         }
         Chore::LintScripts => check::lint_scripts(),
         Chore::Mutants { check: true, .. } => mutants::check_types(),
-        Chore::Mutants { names, .. } => mutants::run(&names),
+        Chore::Mutants { build: true, .. } => mutants::build().map(drop),
+        Chore::Mutants { names, jobs, .. } => mutants::run(&names, jobs),
         Chore::Npm => npm::build().map(drop),
         Chore::Release(options) => release::run(&options),
         Chore::Sdk => sdk::build().map(drop),

@@ -6,8 +6,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    num::NonZeroUsize,
     path::{Path, PathBuf},
     process::Command,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    thread,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -40,14 +43,12 @@ fn simulator() -> Vec<String> {
 }
 
 /// Runs the mutants with these `names`, or all. Fails if one survives.
-pub fn run(names: &[String]) -> Result<()> {
+pub fn run(names: &[String], jobs: NonZeroUsize) -> Result<()> {
     let mutants = load()?;
     for name in names {
         ensure!(mutants.iter().any(|it| it.name == *name), "xtask/mutants.toml has no {name}");
     }
-    let copy = shell::root().join("target/mutants");
-    write_copy(&copy, plant(&mutants)?)?;
-    shell::run(cargo_in(&copy).arg("--no-run"))?;
+    let copy = build()?;
 
     let chosen =
         Vec::from_iter(mutants.iter().filter(|it| names.is_empty() || names.contains(&it.name)));
@@ -55,16 +56,35 @@ pub fn run(names: &[String]) -> Result<()> {
     let failed = failing_tests(&copy, "none", &Vec::from_iter(checks))?;
     ensure!(failed.is_empty(), "these fail without any bug, so fix them first: {failed:?}");
 
-    let mut survivors = Vec::new();
-    for Mutant { name, checks, .. } in chosen {
-        let failed = failing_tests(&copy, name, checks)?;
-        println!("{name}: {}", if failed.is_empty() { "SURVIVED" } else { "caught by" });
-        failed.iter().for_each(|test| println!("    {test}"));
-        survivors.extend(failed.is_empty().then_some(name));
-    }
+    let next = AtomicUsize::new(0);
+    let play_some = || {
+        let mut survivors = Vec::new();
+        while let Some(Mutant { name, checks, .. }) = chosen.get(next.fetch_add(1, Relaxed)) {
+            let failed = failing_tests(&copy, name, checks)?;
+            let verdict = if failed.is_empty() { "SURVIVED" } else { "caught by" };
+            let tests = String::from_iter(failed.iter().map(|test| format!("\n    {test}")));
+            println!("{name}: {verdict}{tests}");
+            survivors.extend(failed.is_empty().then_some(name));
+        }
+        Ok(survivors)
+    };
+    let survivors = thread::scope(|scope| {
+        let threads = Vec::from_iter((0..jobs.get()).map(|_| scope.spawn(play_some)));
+        let ended = threads.into_iter().map(|it| it.join().expect("it does not panic"));
+        ended.collect::<Result<Vec<_>>>()
+    })?
+    .concat();
     println!("What each check said is in target/mutants/logs.");
     ensure!(survivors.is_empty(), "write a check for each of these: {survivors:?}");
     Ok(())
+}
+
+/// Builds the tests of the copy that has every bug, and returns its folder.
+pub fn build() -> Result<PathBuf> {
+    let copy = shell::root().join("target/mutants");
+    write_copy(&copy, plant(&load()?)?)?;
+    shell::run(cargo_in(&copy).arg("--no-run"))?;
+    Ok(copy)
 }
 
 /// Fails if a planted bug does not compile, which would stop [`run`] for all of them.

@@ -87,6 +87,8 @@ fn own_trouble(status: &EdgeStatus) -> Option<String> {
         disk_error,
         waits_for,
         caught_up,
+        // It comes and goes within seconds, and mostly for another edge's sake.
+        not_current: _,
         // Judged in `copies`.
         ledgers: _,
         // In `gravest_trouble`.

@@ -4,7 +4,7 @@ use driftwood_flow::{self as flow, App, Outline, Relation};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{JsonKey, JsonRow, RelationKind, row_to_json};
+use crate::{JsonKey, JsonRow, RelationKind, row_to_json, schema::remark};
 
 /// Asks why a view has rows under a key, or has none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -81,6 +81,9 @@ pub struct GraphNode {
     pub label: String,
     /// What relation it is, unless it is an operator.
     pub kind: Option<RelationKind>,
+    /// A relation's `remark`, as in the schema.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remark: Option<String>,
     /// The places in `nodes` of those that it reads.
     pub inputs: Vec<usize>,
     /// Whether it is an operator that whoever holds the view runs, devices too.
@@ -112,6 +115,7 @@ impl Graph {
         let nodes = outline.nodes.iter().map(|node| GraphNode {
             label: node.label.clone(),
             kind: node.relation.map(|id| RelationKind::of(&app[id])),
+            remark: node.relation.and_then(|id| remark(app, id)),
             inputs: node.inputs.clone(),
             runs_on_holder: node.runs_on_holder,
             rows: None,

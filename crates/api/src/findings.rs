@@ -147,12 +147,21 @@ fn unfinished_growth(layout: &Layout) -> Option<String> {
 }
 
 fn moves(layout: &Layout) -> Option<String> {
-    let ledgers = BTreeSet::from_iter(layout.unsettled().into_iter().map(|(ledger, _)| ledger.0));
-    (!ledgers.is_empty()).then(|| {
+    const SHOWN_MAX: usize = 5;
+    let ledgers = BTreeSet::from_iter(layout.unsettled().into_iter().map(|(ledger, _)| ledger));
+    let change = |&ledger| {
+        let before = BTreeSet::from_iter(layout.established(ledger).map(|it| it.0));
+        let after = BTreeSet::from_iter(layout.staying(ledger).map(|it| it.0));
+        let from = named(before.difference(&after).copied()).map(|it| format!(" from {it}"));
+        let to = named(after.difference(&before).copied()).map(|it| format!(" to {it}"));
+        format!("ledger {ledger}{}{}", from.unwrap_or_default(), to.unwrap_or_default())
+    };
+    let more = (ledgers.len() > SHOWN_MAX).then(|| format!("{} more", ledgers.len() - SHOWN_MAX));
+    let changes = Vec::from_iter(ledgers.iter().take(SHOWN_MAX).map(change).chain(more));
+    (!changes.is_empty()).then(|| {
         format!(
-            "Ledgers whose keepers are changing: {}. That ends within a minute of every keeper's \
-             having its copy.",
-            list(&ledgers)
+            "Copies are moving: {}. That ends within a minute of every keeper's having its copy.",
+            changes.join("; ")
         )
     })
 }

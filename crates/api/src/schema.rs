@@ -1,6 +1,8 @@
 //! The application, as a caller sees it.
 
-use driftwood_flow::{App, Definition, Merge, Relation, RelationId, TallyKind, Type};
+use driftwood_flow::{
+    App, Column, Compound, Definition, Merge, Relation, RelationId, TallyKind, Type,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -50,6 +52,12 @@ pub struct RelationSchema {
     /// If it is a sliced view, the claims that decide which rows a reader gets.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sliced_by: Vec<String>,
+    /// For people: what its kind does not tell, such as that devices write it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remark: Option<String>,
+    /// If it is a compound tally, which reads as a view: the columns that its `insert` takes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub insert_columns: Vec<ColumnSchema>,
 }
 
 /// What a relation is, and so which operations it takes.
@@ -72,7 +80,7 @@ pub enum RelationKind {
     Max,
     /// Takes `offer`.
     Min,
-    /// Derived: takes nothing.
+    /// Derived. It takes nothing, unless it has `insert_columns`.
     View,
 }
 
@@ -112,6 +120,22 @@ pub enum MergeRule {
 }
 
 impl ColumnSchema {
+    fn of(column: &Column) -> Self {
+        Self {
+            name: column.name.clone(),
+            ty: column.ty,
+            precision: column.precision.map(|it| it.digits()),
+            scale: column.precision.map(|it| it.scale()),
+            nullable: column.nullable,
+            default: crate::value_to_json(&column.default),
+            merge: match column.merge {
+                Merge::LastWriter => None,
+                Merge::Max => Some(MergeRule::Max),
+                Merge::Min => Some(MergeRule::Min),
+            },
+        }
+    }
+
     /// Its type as SQL writes it, with any precision.
     pub fn type_name(&self) -> String {
         match self.precision.zip(self.scale) {
@@ -141,6 +165,8 @@ impl Schema {
     /// What `role` may know of `app`.
     pub fn new(app: &App, role: &str) -> Self {
         let relations = app.relations().map(|(id, _)| RelationSchema::new(app, id, role));
+        let unread = app.compounds().iter().filter(|it| it.view.is_none());
+        let relations = relations.chain(unread.map(|it| RelationSchema::of_unread(app, it, role)));
         Self {
             fingerprint: format!("{:016x}", app.fingerprint()),
             relations: relations.filter(|r| r.readable || r.writable).collect(),
@@ -152,30 +178,61 @@ impl RelationSchema {
     /// A relation of `app`, and what `role` may do with it.
     pub fn new(app: &App, id: RelationId, role: &str) -> Self {
         let relation = &app[id];
-        Self {
+        let schema = Self {
             name: relation.name.clone(),
             kind: RelationKind::of(relation),
-            columns: (relation.columns.iter())
-                .map(|c| ColumnSchema {
-                    name: c.name.clone(),
-                    ty: c.ty,
-                    precision: c.precision.map(|it| it.digits()),
-                    scale: c.precision.map(|it| it.scale()),
-                    nullable: c.nullable,
-                    default: crate::value_to_json(&c.default),
-                    merge: match c.merge {
-                        Merge::LastWriter => None,
-                        Merge::Max => Some(MergeRule::Max),
-                        Merge::Min => Some(MergeRule::Min),
-                    },
-                })
-                .collect(),
+            columns: relation.columns.iter().map(ColumnSchema::of).collect(),
             key_len: relation.key_len,
             readable: app.may_read(role, id),
             writable: app.may_write(role, id).is_some(),
             sliced_by: app.claims_read(id).iter().map(ToString::to_string).collect(),
+            remark: remark(app, id),
+            insert_columns: Vec::new(),
+        };
+        match app.compound(&relation.name).map(|it| Self::of_unread(app, it, role)) {
+            Some(Self { writable, remark, insert_columns, .. }) => {
+                Self { writable, remark, insert_columns, ..schema }
+            }
+            None => schema,
         }
     }
+
+    /// A compound, as it is if it has no view.
+    fn of_unread(app: &App, Compound { row, parts, .. }: &Compound, role: &str) -> Self {
+        let columns = Vec::from_iter(row.columns.iter().map(ColumnSchema::of));
+        Self {
+            name: row.name.clone(),
+            kind: RelationKind::View,
+            insert_columns: columns.clone(),
+            columns,
+            key_len: row.key_len,
+            readable: false,
+            writable: parts.iter().any(|it| app.may_write(role, it.tally).is_some()),
+            sliced_by: Vec::new(),
+            remark: Some("a compound tally, which takes inserts".into()),
+        }
+    }
+
+    /// The same, with the columns in which it is written.
+    #[must_use]
+    pub fn as_written(self) -> Self {
+        match self.insert_columns.is_empty() {
+            true => self,
+            false => Self { columns: self.insert_columns.clone(), ..self },
+        }
+    }
+}
+
+pub(super) fn remark(app: &App, id: RelationId) -> Option<String> {
+    let relation = &app[id];
+    let remarks = [
+        (relation.is_local(), "local to each device"),
+        (app.reads_local_table(id), "derived only on devices"),
+        (relation.is_device_table(), "written by devices"),
+        (!relation.is_live(), "only exported"),
+        (app.reads_claims(id), "sliced for each reader"),
+    ];
+    remarks.into_iter().find(|(applies, _)| *applies).map(|(_, text)| text.into())
 }
 
 impl RelationKind {

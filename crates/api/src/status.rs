@@ -73,6 +73,9 @@ pub struct EdgeStatus {
     pub waits_for: Vec<u16>,
     /// If it has not caught up, why, and what an operator can do.
     pub advice: Option<String>,
+    /// If it cannot call pages and lists current, why: whose writes or totals are too old, and how old.
+    #[serde(default)]
+    pub not_current: Option<String>,
     /// Why the last commit failed, if it did.
     pub disk_error: Option<String>,
     /// The edges that it gossips with and that answer.

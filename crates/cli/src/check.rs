@@ -235,6 +235,10 @@ fn received(app: &App, view: RelationId) -> Vec<String> {
         }
         Content::ExactLevels(tally) => format!("{} for those rows, exactly", app[tally].name),
         Content::Leaders(tally, which) => format!("of {}, only {which}, exactly", app[tally].name),
+        Content::MoreForOldGames => {
+            "every key, and exact counts, at an edge where an application of c662031f asks for it"
+                .into()
+        }
         Content::WholeTally(tally) => format!("all of {}, exactly", app[tally].name),
         Content::FilteredTally(tally, condition) => {
             format!("{} where {condition}, exactly", app[tally].name)

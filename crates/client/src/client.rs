@@ -65,6 +65,13 @@ impl Client {
         })
     }
 
+    /// A client with this one's read tokens, for a request beside this one's. It asks only the present edge, once.
+    pub fn aside(&self) -> Self {
+        let Self { profile, endpoint, tokens, .. } = self;
+        let (profile, endpoint, tokens) = (profile.clone(), endpoint.clone(), tokens.clone());
+        Self { profile, endpoint, tokens, may_move: false, patience: Duration::ZERO, ..*self }
+    }
+
     /// Sets for how long a request is tried again: 30 s unless set.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }

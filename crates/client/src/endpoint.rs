@@ -24,6 +24,7 @@ pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(8);
 const STREAM_SILENCE_MAX: Duration = Duration::from_secs(35);
 
 /// One edge, and who is calling it. The connection is made when needed, and kept.
+#[derive(Clone)]
 pub(crate) struct Endpoint {
     pub url: String,
     agent: Agent,

@@ -15,7 +15,7 @@ use crate::{
 /// Beyond this many, reads fail until the caller forgets them.
 const SET_ASIDE_MAX: usize = 64;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Tokens {
     latest: Option<String>,
     /// The edge that gave `latest`, which need not be asked to reach it.

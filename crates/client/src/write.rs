@@ -2,14 +2,34 @@
 
 use std::time::Instant;
 
+use serde::Serialize;
+use serde_json::value::RawValue;
+
 use crate::{
     Client, Error,
-    api::{
-        ColumnLists, CommitRequest, Durability, ErrorCode, Operation, PrepareReply, PrepareRequest,
-        WriteReply,
-    },
+    api::{ColumnLists, CommitRequest, Durability, ErrorCode, Operation, PrepareReply, WriteReply},
     client::{EDGES_PER_ROUND, pause},
 };
+
+/// A [`PrepareRequest`](crate::api::PrepareRequest) that borrows its operations, which may be JSON already.
+#[derive(Serialize)]
+struct Unstamped<'a, Op> {
+    ops: &'a [Op],
+    #[serde(skip_serializing_if = "ColumnLists::is_empty")]
+    columns: ColumnLists,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token: Option<String>,
+}
+
+impl<'a, Op: Serialize> Unstamped<'a, Op> {
+    fn new(ops: &'a [Op]) -> Self {
+        Self { ops, columns: ColumnLists::default(), token: None }
+    }
+
+    fn send(&self, client: &Client) -> Result<String, Error> {
+        client.endpoint.post("/v1/write/prepare", self).map(|PrepareReply { stamp }| stamp)
+    }
+}
 
 impl Client {
     /// Applies all of `ops` or none, once. Keep a write to about 5,000 rows.
@@ -27,35 +47,34 @@ impl Client {
         ops: Vec<Operation>,
         wait: Durability,
     ) -> Result<WriteReply, Error> {
-        let stamp = match self.prepare_in_order(ops.clone()) {
-            // A token is void once its seal key is dropped. The edge that gave it has reached it all the same.
-            Err(Error::Refused { code: ErrorCode::Invalid, .. })
-                if self.tokens.are_from(&self.endpoint) =>
-            {
-                let request = PrepareRequest { ops, ..Default::default() };
-                let PrepareReply { stamp } = self.endpoint.post("/v1/write/prepare", &request)?;
-                self.forget_read_tokens();
-                stamp
-            }
-            prepared => prepared?,
-        };
+        let stamp = self.stamp_for_job(&ops)?;
+        self.send_commit(stamp, wait, false)
+    }
+
+    /// The first half of [`Self::write`], or else of [`Self::write_in_order`], for operations that are each the
+    /// JSON of an [`Operation`].
+    pub fn prepare_encoded(
+        &mut self,
+        ops: &[Box<RawValue>],
+        is_in_order: bool,
+    ) -> Result<String, Error> {
+        if is_in_order { self.stamp_for_job(ops) } else { self.stamp(ops) }
+    }
+
+    /// The second half. Unlike [`Self::commit`], it takes the `stamp` never to have been sent.
+    pub fn commit_new(&mut self, stamp: String, wait: Durability) -> Result<WriteReply, Error> {
         self.send_commit(stamp, wait, false)
     }
 
     /// Has an edge check and stamp `ops`. Nothing changes until the stamp is [committed](Self::commit).
     pub fn prepare(&mut self, ops: Vec<Operation>) -> Result<String, Error> {
-        let request = PrepareRequest { ops, ..Default::default() };
-        let PrepareReply { stamp } = self.retrying(|client| {
-            client.tokens.before_write(&client.endpoint)?;
-            client.endpoint.post("/v1/write/prepare", &request)
-        })?;
-        Ok(stamp)
+        self.stamp(&ops)
     }
 
     /// The same, but only at an edge that has all that this client has read and written. Where
     /// [`Self::prepare`] would make do with an edge that is behind, this fails.
     pub fn prepare_in_order(&mut self, ops: Vec<Operation>) -> Result<String, Error> {
-        self.prepare_lists_in_order(ops, ColumnLists::default())
+        self.stamp_in_order(Unstamped::new(&ops))
     }
 
     /// The same, for operations whose rows may be lists of these `columns`.
@@ -64,12 +83,33 @@ impl Client {
         ops: Vec<Operation>,
         columns: ColumnLists,
     ) -> Result<String, Error> {
-        let mut request = PrepareRequest { ops, columns, token: None };
-        let PrepareReply { stamp } = self.retrying(|client| {
-            request.token = client.tokens.for_read(&client.endpoint)?;
-            client.endpoint.post("/v1/write/prepare", &request)
-        })?;
-        Ok(stamp)
+        self.stamp_in_order(Unstamped { columns, ..Unstamped::new(&ops) })
+    }
+
+    fn stamp(&mut self, ops: &[impl Serialize]) -> Result<String, Error> {
+        self.retrying(|client| {
+            client.tokens.before_write(&client.endpoint)?;
+            Unstamped::new(ops).send(client)
+        })
+    }
+
+    fn stamp_in_order(&mut self, mut write: Unstamped<impl Serialize>) -> Result<String, Error> {
+        self.retrying(|client| {
+            write.token = client.tokens.for_read(&client.endpoint)?;
+            write.send(client)
+        })
+    }
+
+    fn stamp_for_job(&mut self, ops: &[impl Serialize]) -> Result<String, Error> {
+        match self.stamp_in_order(Unstamped::new(ops)) {
+            // A token is void once its seal key is dropped. The edge that gave it has reached it all the same.
+            Err(Error::Refused { code: ErrorCode::Invalid, .. })
+                if self.tokens.are_from(&self.endpoint) =>
+            {
+                Unstamped::new(ops).send(self).inspect(|_| self.forget_read_tokens())
+            }
+            stamped => stamped,
+        }
     }
 
     /// Commits a stamp at one such edge after another, until one calls it safe. If none does within

@@ -89,7 +89,7 @@ fn keep_editing(device: &Device, team: i64) -> Result<i64> {
     Ok((device.status()?.safe - safe).cast_signed())
 }
 
-/// Five edges take 4,000,000 edits. Nothing in a write names its writer, so each stands for another device.
+/// Five edges take 4,000,000 updates. Nothing in one names its writer, so each stands for another device.
 fn weigh_metadata() -> Result<()> {
     const ROWS: i64 = TEAMS * ROWS_PER_TEAM;
     let (app, mut catalog) = (App::from_sql(SQL)?, Catalog::default());
@@ -105,12 +105,13 @@ fn weigh_metadata() -> Result<()> {
             }
         };
         let clock_ms = 1_800_000_000_000 + 1000 * turn.cast_unsigned();
-        let mut write = RowWrite::of_edit(&app[table], &edit, &known, clock_ms)?.unwrap();
+        let mut write =
+            RowWrite::of_edit(&app[table], &edit, &known, clock_ms, turn as u32)?.unwrap();
         write.state.merge(&known);
         let edit = authors[turn as usize % 5].write(&app, &catalog, &[write.as_version()])?;
         catalog.merge(&edit);
     }
     let bytes = postcard::to_stdvec(&catalog)?.len() as i64 / ROWS;
-    println!("after 4,000,000 edits, each of {ROWS} rows of 200 bytes is stored in {bytes}");
+    println!("after 4,000,000 updates, each of {ROWS} rows of 200 bytes is stored in {bytes}");
     Ok(())
 }

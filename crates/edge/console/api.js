@@ -78,7 +78,7 @@ export class Edge {
  * Integers that a JavaScript number would round become `bigint`s.
  * @param {string} text
  */
-function fromJson(text) {
+export function fromJson(text) {
   /** @type {(key: string, value: unknown, context?: { source: string }) => unknown} */
   const revive = (_, value, context) => {
     if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;
@@ -103,7 +103,7 @@ export function toJson(value) {
 export function typed(column, text) {
   if (!["BOOLEAN", "BIGINT", "DOUBLE PRECISION"].includes(column.type)) return text;
   try {
-    return fromJson(text);
+    return fromJson(text.toLowerCase());
   } catch {
     return text;
   }

@@ -98,8 +98,10 @@ function edgeRows({ edges, digests }, trends) {
   // When all differ, the others are compared with one of them, which agrees with nobody.
   const alike = edges.filter((edge) => edge.status && !edge.differs_in.length).length;
   const allDiffer = alike === 1 && edges.some((edge) => edge.differs_in.length);
+  const away = new Set(edges.flatMap(({ status }) => status?.away ?? []));
   /** @type {(edge: Api["EdgeReport"]) => State} */
   const state = ({ edge, status, trouble, differs_in }) => {
+    if (!status && away.has(edge)) return { tone: "bad", text: `away, and ${trouble}` };
     if (trouble) return { tone: !status || status.disk_error ? "bad" : "warn", text: trouble };
     if ((trends.edges.get(edge)?.lag ?? 0) > LAG_MAX_S) return { tone: "warn", text: "behind" };
     if (differs_in.length) return { tone: "busy", text: `differs in ${differs_in.join(", ")}` };

@@ -1,9 +1,10 @@
 // A variable or a view, a page at a time. The edge searches, so its size does not matter here.
 
 import { Refusal, toJson } from "./api.js";
-import { card, h, lack, onText, redraw, sentence, table } from "./dom.js";
-import { counted, duration } from "./format.js";
+import { address, card, h, lack, onText, redraw, remember, sentence, table } from "./dom.js";
+import { count, counted, duration } from "./format.js";
 import { Poll } from "./poll.js";
+import { Slice } from "./slice.js";
 import { WhyCard } from "./why.js";
 
 /** @import { Api, Edge, Replies, Row, Value } from "./api.js" */
@@ -18,7 +19,8 @@ export class DataPage {
   #edge;
   #relation;
   #why;
-  #search = "";
+  #slice;
+  #search;
   /** @type {(string | null)[]} Where each page so far begins. */
   #starts = [null];
   /** @type {Row[]} What a search has found, until it first ends. */
@@ -28,16 +30,21 @@ export class DataPage {
   #lastTookMs = 0;
   /** The button that has asked for the page being read. It is disabled meanwhile, which takes its focus. */
   #pressed = "";
+  /** The rows keep this height while another page is read, or the window would scroll up. */
+  #heightPx = 0;
 
   /**
    * @param {Edge} edge
    * @param {Api["RelationSchema"]} relation
-   * @param {boolean} mayAskWhy
+   * @param {Api["Whoami"]} me
    */
-  constructor(edge, relation, mayAskWhy) {
+  constructor(edge, relation, me) {
+    const { choices } = address();
     this.#edge = edge;
     this.#relation = relation;
-    this.#why = mayAskWhy ? new WhyCard(edge, relation) : null;
+    this.#search = choices.get("search") ?? "";
+    this.#slice = new Slice(relation, me.operates, choices);
+    this.#why = me.explains.includes(relation.name) ? new WhyCard(edge, relation, this.#slice) : null;
     /** @type {Poll<Replies["read"] | Refusal>} */
     this.poll = new Poll((tookMs) => this.#restMs(tookMs), (signal, progress) => this.#read(signal, progress));
   }
@@ -49,7 +56,7 @@ export class DataPage {
   view() {
     const { answer, error, ageS } = this.poll;
     const page = answer instanceof Refusal ? null : answer;
-    const { name, kind, columns, sliced_by = [] } = this.#relation;
+    const { name, kind, remark: trait, columns, sliced_by = [] } = this.#relation;
     const number = columns.findLast((column) => column.type === "BIGINT");
     const search = h("input.wide", {
       id: "search",
@@ -57,8 +64,7 @@ export class DataPage {
       "aria-label": "Search",
       placeholder: number ? `Search, or test as in ${number.name} >= 100` : "Search",
       autocapitalize: "off",
-      // A page that is opened again must not inherit the text of the last.
-      key: this,
+      value: this.#search,
       onInput: onText((text) => {
         this.#search = text;
         this.#turnTo([null]);
@@ -85,18 +91,28 @@ export class DataPage {
       return h("button", { id: text.toLowerCase(), disabled: !starts, onClick, ref }, text);
     };
     const age = page && ageS > 5 && `, as of ${duration(Math.round(ageS))} ago`;
-    const scope = sliced_by.length ? "for this token" : "in all";
-    const slicing = `each reader gets its own rows, by ${sliced_by.join(", ")} in its token. For another's, give \`driftwood read\` or \`why\` \`--claim\` or \`--subject\``;
-    const slice = sliced_by.length > 0 && h("p.note", { id: "slice" }, sentence(slicing));
+    const scope = sliced_by.length ? `for ${this.#slice.name || "this token"}` : "in all";
+    const slice = this.#slice.view(() => {
+      this.#why?.askAgain();
+      this.#turnTo([null]);
+    });
     const footer = h(
       "footer",
-      h("span.note", { id: "summary" }, page && `${counted(page.total, "row")} ${scope}`, age),
+      h("span.note", { id: "summary" }, page && `${isSearch ? this.#matches(page) : ""}${counted(page.total, "row")} ${scope}`, age),
       h("", turn("Previous", this.#starts.length > 1 && this.#starts.slice(0, -1)), turn("Next", page?.next ? [...this.#starts, page.next] : false)),
     );
     const warning = page && lack(page);
-    const rows = h(warning ? ".old" : "", { id: "rows" }, this.#table(answer ? (page?.rows ?? []) : this.#found), remark());
-    const list = card([name, h("span.kind", kind.replace("_", " "))], search, slice, warning, rows, footer);
+    const rows = h(warning ? ".old" : "", { id: "rows", style: { minHeight: answer ? 0 : `${this.#heightPx}px` } }, this.#table(answer ? (page?.rows ?? []) : this.#found), remark());
+    const list = card([name, h("span.kind", kind.replace("_", " "), trait && `, ${trait}`)], search, slice, warning, rows, footer);
     return this.#why ? h(".pair", list, this.#why.view()) : list;
+  }
+
+  /**
+   * The edge searches only as far as is shown, so the count is known on the last page.
+   * @param {Replies["read"]} page
+   */
+  #matches({ rows, next }) {
+    return `${next ? "At least " : ""}${count((this.#starts.length - 1) * PAGE_ROWS + rows.length)} found, of `;
   }
 
   /**
@@ -112,6 +128,8 @@ export class DataPage {
   /** @param {(string | null)[]} starts */
   #turnTo(starts) {
     [this.#starts, this.#found, this.#earlier] = [starts, [], null];
+    this.#heightPx = document.getElementById("rows")?.offsetHeight ?? 0;
+    remember({ search: this.#search, ...this.#slice.choices });
     this.poll.startAfresh();
     redraw();
   }
@@ -123,7 +141,7 @@ export class DataPage {
    * @param {() => void} progress
    */
   async #read(signal, progress) {
-    const question = { relation: this.#relation.name, search: this.#search, stale: true };
+    const question = { relation: this.#relation.name, search: this.#search, claims: this.#slice.claims, stale: true };
     /** @type {Row[]} */
     const rows = [];
     let [after, stale, current] = [this.#starts.at(-1), false, true];

@@ -105,3 +105,15 @@ export const onText = (take) => (event) => {
 
 /** @param {string} name Of a variable or view. */
 export const dataLink = (name) => `#data/${encodeURIComponent(name)}`;
+
+/** The page that the address names, and what was chosen on it. */
+export function address() {
+  const [link, ...query] = location.hash.split("?");
+  return { link, choices: new URLSearchParams(query.join("?")) };
+}
+
+/** @param {Record<string, string>} choices To keep in the address, for a reload or a link, in place of those there. */
+export function remember(choices) {
+  const query = String(new URLSearchParams(Object.entries(choices).filter(([, text]) => text)));
+  history.replaceState(null, "", `${address().link || "#"}${query && `?${query}`}`);
+}

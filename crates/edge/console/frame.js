@@ -70,13 +70,16 @@ function silence(session) {
     };
     return h("a.button", { key: url, href: `${url}/console/${location.hash}`, onClick }, url.replace("https://", ""));
   };
-  const others = session.otherEdges.slice(0, OTHER_EDGES_SHOWN).sort();
+  const others = session.others.answering.slice(0, OTHER_EDGES_SHOWN).sort();
+  const silent = session.others.allSilent.sort().map((url) => h("a", { href: `${url}/console/`, target: "_blank" }, url.replace("https://", "")));
+  const doubt = "No other edge answers this browser. If it does not trust their certificates yet, open one and accept it:";
   const age = h("span", { "aria-live": "off" }, duration(Math.round(heartbeat.ageS)));
   return banner(
     "bad",
     `${me ? `Edge ${me.edge}` : "The edge"} at ${location.host} does not answer`,
     me && h("span", "It serves this page, so what is grey is at least ", age, " old."),
     others.length > 0 && h("p.others", "Go on at another edge:", others.map(link)),
+    silent.length > 0 && h("p.others", { id: "unanswered" }, doubt, silent),
   );
 }
 

@@ -1,6 +1,6 @@
 // Signing in and out. The token lives for as long as this tab does.
 
-import { h, redraw, sentence, show } from "./dom.js";
+import { h, redraw, remember, sentence, show } from "./dom.js";
 import { brand, frame } from "./frame.js";
 import { Session } from "./session.js";
 
@@ -43,6 +43,7 @@ function signIn(pasted) {
 
 /** @param {string} [reason] */
 function signOut(reason) {
+  if (session) remember({});
   session?.close();
   session = null;
   sessionStorage.removeItem(TOKEN);

@@ -1,10 +1,11 @@
 // One token's use of the console: who it is, which pages it may open, and which one is open.
 
-import { Edge, Refusal, toJson } from "./api.js";
+import { Edge, Refusal, Unreachable, toJson } from "./api.js";
 import { ClusterPage } from "./cluster.js";
 import { DataPage } from "./data.js";
 import { DataflowPage } from "./dataflow.js";
-import { dataLink, redraw } from "./dom.js";
+import { address, dataLink, redraw, remember } from "./dom.js";
+import { OtherEdges, probe } from "./others.js";
 import { Poll } from "./poll.js";
 
 /** @import { Api } from "./api.js" */
@@ -25,12 +26,17 @@ import { Poll } from "./poll.js";
 
 /** With a heartbeat each second, an edge that hangs is reported within 4 s. */
 const HEARTBEAT_LATE_MS = 2500;
+/** Other edges are asked from then on, so that the notice can name them at once. */
+const HEARTBEAT_SLOW_MS = 1000;
 
 export class Session {
   /** @type {Destination[]} Only what this token may use. */
   destinations = [];
   /** @type {{ link: string, page: Page } | null} */
   current = null;
+  others = new OtherEdges();
+  #isClosed = false;
+  #timer;
   #edge;
   #token;
   #signOut;
@@ -53,9 +59,13 @@ export class Session {
     this.edges = new Poll(() => 15_000, (signal) => this.#edge.call("edges", signal));
     this.heartbeat.start();
     this.edges.start();
+    this.#timer = setInterval(() => this.#watchOthers(), 100);
   }
 
   close() {
+    this.#isClosed = true;
+    clearInterval(this.#timer);
+    this.others.watch([]);
     this.heartbeat.stop();
     this.edges.stop();
     this.#leavePage();
@@ -65,17 +75,10 @@ export class Session {
     return this.heartbeat.waitedMs > HEARTBEAT_LATE_MS;
   }
 
-  /** Their addresses, but for those that the last survey found down. The page may not ask them itself. */
-  get otherEdges() {
-    const down = (this.#clusterPage.poll.answer?.edges ?? []).filter(({ status }) => !status).map(({ url }) => url);
-    return (this.edges.answer?.serving ?? []).filter((url) => url !== this.heartbeat.answer?.url && !down.includes(url));
-  }
-
   /** Opens the page that the address names, or else the first that this token may use. */
   route() {
-    const destination = this.destinations.find(({ link }) => link === location.hash) ?? this.destinations.at(0);
-    if (destination && destination.link !== location.hash) history.replaceState(null, "", destination.link);
-    if (destination?.link === this.current?.link) return;
+    const destination = this.destinations.find(({ link }) => link === address().link) ?? this.destinations.at(0);
+    if (destination && destination.link !== address().link) history.replaceState(null, "", destination.link);
     this.#leavePage();
     this.current = destination ? { link: destination.link, page: destination.open() } : null;
     this.current?.page.poll.start();
@@ -87,9 +90,18 @@ export class Session {
    * Goes on at the same page of another edge's console. The token moves, so that to sign out there leaves none here.
    * @param {string} url
    */
-  moveTo(url) {
+  async moveTo(url) {
+    // It may have died since it was offered, and the sign-in would be lost with it.
+    if (!(await probe(url).catch(() => false)) || this.#isClosed) return;
+    const page = location.hash.slice(1);
     this.#signOut();
-    location.assign(`${url}/console/#${new URLSearchParams({ token: this.#token, page: location.hash.slice(1) })}`);
+    location.assign(`${url}/console/#${new URLSearchParams({ token: this.#token, page })}`);
+  }
+
+  #watchOthers() {
+    const { error, waitedMs, answer: me } = this.heartbeat;
+    const serving = error instanceof Unreachable || waitedMs > HEARTBEAT_SLOW_MS ? this.edges.answer?.serving : null;
+    this.others.watch(serving?.filter((url) => url !== me?.url) ?? []);
   }
 
   #leavePage() {
@@ -131,10 +143,11 @@ export class Session {
       link: dataLink(relation.name),
       title: relation.name,
       group: relation.kind === "view" ? "Views" : "Variables",
-      open: () => new DataPage(edge, relation, me.explains.includes(relation.name)),
+      open: () => new DataPage(edge, relation, me),
     }));
     this.destinations = me.operates ? [...forOperators, ...data] : data;
-    this.#leavePage();
+    // A search may not suit the new columns.
+    if (this.current) remember({});
     this.route();
   }
 }

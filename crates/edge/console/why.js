@@ -7,9 +7,11 @@ import { Poll } from "./poll.js";
 
 /** @import { Api, Edge, Value } from "./api.js" */
 /** @import { Content } from "./dom.js" */
+/** @import { Slice } from "./slice.js" */
 
 export class WhyCard {
   #name;
+  #slice;
   #columns;
   #poll;
   /** @type {string[]} What is in the fields. */
@@ -20,12 +22,14 @@ export class WhyCard {
   /**
    * @param {Edge} edge
    * @param {Api["RelationSchema"]} view
+   * @param {Slice} slice
    */
-  constructor(edge, view) {
-    this.#name = view.sliced_by?.length ? `this token's slice of ${view.name}` : view.name;
+  constructor(edge, view, slice) {
+    this.#slice = slice;
+    this.#name = () => (view.sliced_by?.length ? `${slice.name ? "this" : "this token's"} slice of ${view.name}` : view.name);
     this.#columns = view.columns.slice(0, view.key_len);
     this.#texts = this.#columns.map(() => "");
-    this.#poll = new Poll(() => 2000, (signal) => edge.call("why", signal, { view: view.name, key: this.#key }));
+    this.#poll = new Poll(() => 2000, (signal) => edge.call("why", signal, { view: view.name, key: this.#key, claims: slice.claims }));
   }
 
   /** @param {Value[]} key Or its first columns. */
@@ -34,6 +38,11 @@ export class WhyCard {
     this.#texts = this.#columns.map((_, place) => (key[place] === null ? "NULL" : String(key[place] ?? "")));
     this.#poll.startAfresh();
     redraw();
+  }
+
+  /** For when another slice is chosen. */
+  askAgain() {
+    if (this.#key) this.#poll.startAfresh();
   }
 
   close() {
@@ -81,7 +90,7 @@ export class WhyCard {
     const subject = this.#key.map((value, place) => `${this.#columns[place]?.name} = ${value ?? "NULL"}`).join(", ");
     return h(
       isOld || lack(why) ? ".old" : "",
-      banner(why.showing && !why.caveat ? "good" : "warn", `${why.showing ? "In" : "Not in"} ${this.#name}`, subject),
+      banner(why.showing && !why.caveat ? "good" : "warn", `${why.showing ? "In" : "Not in"} ${this.#name()}`, subject, this.#slice.name && h("p", `For ${this.#slice.name}`)),
       lack(why),
       why.caveat && h("p.note", why.caveat),
       why.trails.map(trail),

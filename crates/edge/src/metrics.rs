@@ -162,6 +162,11 @@ fn register_status(registry: &mut Registry, status: &EdgeStatus) {
     let unfolded = status.ledgers.iter().map(|ledger| ledger.unfolded_batches).sum();
     for (name, help, value) in [
         ("caught_up", "1 once the edge answers reads", status.caught_up.into()),
+        (
+            "current",
+            "1 while it calls pages and lists current",
+            status.not_current.is_none().into(),
+        ),
         ("disk_ok", "0 while commits fail", status.disk_error.is_none().into()),
         ("linked_edges", "Edges gossiped with that answer", status.linked.len()),
         ("silent_edges", "Edges gossiped with that do not answer", status.silent.len()),

@@ -15,7 +15,7 @@ use crate::{
     inputs::tallies::Tallies,
     plan::Keys,
     read::Sorted,
-    view::{factors::Factors, maintained::Maintained, publication::Publication},
+    view::{cut::Cut, factors::Factors, maintained::Maintained, publication::Publication},
 };
 
 /// A join of a new file may take one of this many parts of its room, which leaves it some to grow.
@@ -226,7 +226,14 @@ impl JoinCheck {
             }
             let tallies = &mut self.tallies;
             let (beyond, [taken, all_taken]) = if is_published {
-                let trial = Publication::new(app, view, Purpose::Trial, catalog, tallies);
+                let trial = Publication::new(
+                    app,
+                    view,
+                    Cut::of(app, view),
+                    Purpose::Trial,
+                    catalog,
+                    tallies,
+                );
                 (
                     trial.join_beyond(NEW_JOIN_PARTS),
                     [NEW_JOIN_PARTS, ANY_SIZE].map(|it| trial.disproportion(it)),

@@ -3,6 +3,7 @@
 mod app;
 mod calendar;
 mod claims;
+mod compound;
 mod expr;
 mod graph;
 mod holder;
@@ -30,6 +31,7 @@ pub use app::{
 };
 pub use calendar::{Calendar, Retention};
 pub use claims::Claims;
+pub use compound::{Compound, Part, PartKind};
 pub use expr::{BinaryOp, Builtin, Claim, Expr, Function, TimeField, TypeError, UnaryOp};
 pub use graph::DenseMap;
 pub use holder::{Holder, Withheld};
@@ -51,5 +53,5 @@ pub use value::{
 pub use view::{
     Content, Derivation, Edition, Likeness, Need, Support, ViewShape, ViewState, ViewStateError,
 };
-pub use view::{Excerpt, Judge, Memberships, Preview, Previewed, Wanted};
+pub use view::{Excerpt, Judge, Memberships, Preview, Previewed, Wanted, read_ahead};
 pub use why::{Reason, Trail, Why};

@@ -16,6 +16,7 @@ use serde::Serialize;
 
 pub(crate) use self::{
     build::conjunction,
+    display::MATCHED,
     grouping::{Measure, null_safe_key},
     keys::Keys,
     order::Ranked,

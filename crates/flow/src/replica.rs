@@ -23,9 +23,10 @@ use crate::{
         tallies::{Tallies, Tally},
         visible,
     },
-    read::{Census, Form, Sorted, Watches},
+    read::{Census, Counts, Form, Parts, Sorted, Watches},
     slice::SlicedView,
     view::{
+        cut::Cut,
         maintained::{Listener, Maintained},
         publication::Publication,
     },
@@ -75,6 +76,7 @@ struct Derived {
     tallies: Tallies,
     /// Of the rows that each table shows, by relation.
     censuses: BTreeMap<RelationId, Census>,
+    counts: Counts,
     /// Changes of the table being merged that have not yet been passed on.
     table_changes: Batch<Row>,
     /// The keys of device tables that have several versions.
@@ -83,6 +85,8 @@ struct Derived {
     /// The sliced views that have been read, which are not among those.
     sliced: BTreeMap<RelationId, SlicedView>,
     publications: BTreeMap<RelationId, Publication>,
+    /// The relations that are published with their [wide](Cut::wide) cut, if they have one.
+    widened: BTreeSet<RelationId>,
     /// The publications that closed days have ended since the last step.
     unpublished: Vec<RelationId>,
     /// Of all that is maintained or published.
@@ -111,11 +115,13 @@ impl Replica {
         let derived = Derived {
             tallies: Tallies::new(&app),
             censuses: BTreeMap::new(),
+            counts: Counts::default(),
             table_changes: Batch::default(),
             contested: BTreeSet::new(),
             maintained: Vec::new(),
             sliced: BTreeMap::new(),
             publications: BTreeMap::new(),
+            widened: BTreeSet::new(),
             unpublished: Vec::new(),
             room: SharedRoom::default(),
             watches: Watches::default(),
@@ -265,7 +271,9 @@ impl Replica {
                 Rows::withheld(self.app()[relation].columns.len())
             }
             None if self.app()[relation].is_view() => {
-                self.derived.read_view(relation).expect("a view is watched before it is read")
+                let rows = self.derived.read_view(relation);
+                rows.or_else(|| self.derived.read_parts(relation))
+                    .expect("a view is watched before it is read")
             }
             None => read_table(self.app(), &self.catalog, &self.derived.censuses, relation),
         }
@@ -332,13 +340,14 @@ impl Replica {
             return ViewState::new();
         }
         self.derived.pass_on_rises();
+        let cut = self.derived.cut(relation);
         let Derived { app, tallies, publications, room, .. } = &mut self.derived;
         // A second one only gives its state, which must be whole if the first is not suspended.
         let purpose = match publications.contains_key(&relation) {
             true => Purpose::Serving,
             false => Purpose::Sharing(room.clone()),
         };
-        let mut publication = Publication::new(app, relation, purpose, &self.catalog, tallies);
+        let mut publication = Publication::new(app, relation, cut, purpose, &self.catalog, tallies);
         let state = publication.take_delta();
         // An earlier publication may have a delta waiting, which its holders still need.
         publications.entry(relation).or_insert(publication);
@@ -349,11 +358,18 @@ impl Replica {
     /// From now on [`Step::slice_deltas`] includes it. Ids from before this call mean nothing.
     pub fn publish_slices(&mut self, view: RelationId) -> SliceDelta {
         self.derived.pass_on_rises();
+        let cut = self.derived.cut(view);
         let Derived { app, tallies, publications, room, .. } = &mut self.derived;
         publications.remove(&view);
         let purpose = Purpose::Sharing(room.clone());
-        let publication = Publication::new(app, view, purpose, &self.catalog, tallies);
+        let publication = Publication::new(app, view, cut, purpose, &self.catalog, tallies);
         publications.entry(view).or_insert(publication).take_slice_delta().unwrap_or_default()
+    }
+
+    /// From now on, publishes as much of `relation` as a game of `c662031f` counts on. Says whether that
+    /// is [more](crate::Content::MoreForOldGames) than before, so that it must be published afresh.
+    pub fn widen(&mut self, relation: RelationId) -> bool {
+        self.derived.widened.insert(relation) && Cut::wide(self.app(), relation).is_some()
     }
 
     /// The index of a view whose [slices are published](Self::publish_slices). Read only after a step.
@@ -399,7 +415,8 @@ impl Replica {
     fn maintain_missing(&mut self, wanted: &[RelationId]) {
         let views = self.app().relations().filter(|(_, it)| it.is_view()).map(|(id, _)| id);
         let is_missing = |view: &RelationId| {
-            (self.maintains_all || wanted.contains(view)) && self.derived.read_view(*view).is_none()
+            let is_needed = self.maintains_all && self.derived.read_parts(*view).is_none();
+            (is_needed || wanted.contains(view)) && self.derived.read_view(*view).is_none()
         };
         let missing = views.filter(|&view| !self.app().reads_claims(view)).filter(is_missing);
         let missing = Vec::from_iter(missing);
@@ -417,8 +434,21 @@ impl Replica {
 }
 
 impl Derived {
+    fn cut(&self, relation: RelationId) -> Cut {
+        let wide = self.widened.get(&relation).and_then(|_| Cut::wide(&self.app, relation));
+        wide.unwrap_or_else(|| Cut::of(&self.app, relation))
+    }
+
     fn read_view(&self, view: RelationId) -> Option<Rows<'_>> {
         self.maintained.iter().find_map(|views| views.read(view))
+    }
+
+    /// The rows of a compound's view, if that need not be maintained to be read.
+    fn read_parts(&self, view: RelationId) -> Option<Rows<'_>> {
+        let compound =
+            self.app.compound(&self.app[view].name).filter(|it| it.is_read_from_parts())?;
+        let parts = Parts { compound, tallies: &self.tallies, counts: &self.counts };
+        Some(Rows::of_variable(Sorted::Parts(parts), compound.row.columns.len()))
     }
 
     /// Operators read levels as they are now, so they must hear of rises before anything else.

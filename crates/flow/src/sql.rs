@@ -150,7 +150,9 @@ pub(crate) fn locate(
         let statements = statement::split(source).ok()?.into_iter();
         let mut declarations =
             statements.filter_map(|it| Declaration::parse(&mut Statement::new(it).ok()?).ok());
-        let declaration = declarations.find(|it| name_of(it.name()) == relation)?;
+        // A compound's part has its name, a dot and more.
+        let declared = relation.split('.').next()?;
+        let declaration = declarations.find(|it| name_of(it.name()) == declared)?;
         let field = match (&declaration, column) {
             (Declaration::Variable(variable), Some(column)) => variable.field(column),
             _ => None,

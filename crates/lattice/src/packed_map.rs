@@ -39,6 +39,12 @@ impl<K, V> PackedMap<K, V> {
         self.chunks.is_empty()
     }
 
+    /// The entry with the greatest key.
+    #[inline]
+    pub fn last(&self) -> Option<&(K, V)> {
+        self.chunks.last()?.entries.last()
+    }
+
     /// The entries, in order.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &(K, V)> {
         self.chunks.iter().flat_map(|chunk| &chunk.entries)
@@ -68,10 +74,10 @@ impl<K, V> PackedMap<K, V> {
     {
         let Some((last, earlier)) = self.chunks.split_last() else { return Err((0, 0)) };
         // New keys mostly come in order, and are looked up while they are new.
+        if last.entries[last.entries.len() - 1].0.borrow() < key {
+            return Err((earlier.len(), last.entries.len()));
+        }
         let chunk = if earlier.is_empty() || last.first.borrow() <= key {
-            if last.entries[last.entries.len() - 1].0.borrow() < key {
-                return Err((earlier.len(), last.entries.len()));
-            }
             earlier.len()
         } else {
             earlier[1..].partition_point(|chunk| chunk.first.borrow() <= key)

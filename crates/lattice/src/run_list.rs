@@ -6,6 +6,8 @@
 //! Invariant: runs rise, and none is empty or touches another. A chunk is of one actor, and has from
 //! one to `CHUNK_RUNS` runs. Cost: a search, and then one chunk to decode, or to encode again.
 
+use smallvec::SmallVec;
+
 use crate::{Actor, Dot, DotRun};
 
 const CHUNK_RUNS: usize = 32;
@@ -94,7 +96,7 @@ impl RunList {
             chunk.span.last = run.last;
             return;
         }
-        let mut runs = Vec::with_capacity(CHUNK_RUNS + 1);
+        let mut runs = SmallVec::<[DotRun; 2 * CHUNK_RUNS]>::new();
         runs.extend(Runs::of(&self.chunks[from..to]));
         self.len -= runs.len();
         runs.insert(runs.partition_point(|mine| mine.first < run.first), run);
@@ -161,7 +163,7 @@ fn absorb(run: &mut DotRun, next: DotRun) -> bool {
 
 impl Chunk {
     fn of(runs: &[DotRun]) -> Self {
-        let mut gaps = Vec::with_capacity(2 * (runs.len() - 1));
+        let mut gaps = SmallVec::<[u8; 8 * CHUNK_RUNS]>::new();
         for pair in runs.windows(2) {
             for mut number in [pair[0].last - pair[0].first, pair[1].first - pair[0].last] {
                 while number >= 0x80 {
@@ -171,7 +173,7 @@ impl Chunk {
                 gaps.push(number as u8);
             }
         }
-        Self { span: DotRun { last: runs[runs.len() - 1].last, ..runs[0] }, gaps: gaps.into() }
+        Self { span: DotRun { last: runs[runs.len() - 1].last, ..runs[0] }, gaps: gaps[..].into() }
     }
 }
 

@@ -42,7 +42,7 @@ pub(crate) fn baseline() -> Features {
 
 /// The features that this release has, as a device and as an edge.
 pub(crate) fn features() -> Features {
-    const LATER: &[Feature] = &[];
+    const LATER: &[Feature] = &[Feature::NarrowTalliesV1];
     Features(baseline().0 | Features::from_iter(LATER.iter().copied()).0)
 }
 

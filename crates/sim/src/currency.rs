@@ -21,9 +21,6 @@ use super::{
     world::World,
 };
 
-/// A mate whose turns take longer may seem silent.
-const TURN_MAX_MS: Millis = 1000;
-
 /// What one run of an edge has shown in the last five seconds, and just before. Oldest first.
 #[derive(Default)]
 pub(super) struct Shown(VecDeque<Sight>);
@@ -95,16 +92,10 @@ impl World {
         // Judged once for each edge, since a side has thousands of pairs.
         let has_run = Vec::from_iter(self.edges.iter().map(|_| OnceCell::new()));
         let is_sound = |from: EdgeId, other: EdgeId| {
-            let node = &self.edges[usize::from(other.0)];
             let routes =
                 [(from, other), (other, from)].map(|it| self.network.troubled_until.get(&it));
-            let has_run = has_run[usize::from(other.0)].get_or_init(|| {
-                self.edge(other).is_some_and(|it| it.charter().layout == *layout)
-                    && node.stopped == 0
-                    && !node.disk.is_full
-                    && node.turn_ms + node.commit_ms <= TURN_MAX_MS
-                    && node.troubled_until.max(node.thawed_at).max(node.slow_until) <= since
-            });
+            let has_run =
+                has_run[usize::from(other.0)].get_or_init(|| self.has_run(other, id, since));
             let is_between = |route| route == (from, other) || route == (other, from);
             other == id
                 || *has_run

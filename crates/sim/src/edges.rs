@@ -21,6 +21,7 @@ use super::{
     record::{Claim, Reading, Record},
     schema::relation,
     sources::{Sights, TURN_MAX_MS},
+    work_queue::WorkQueue,
     world::{Event, World},
 };
 
@@ -80,6 +81,8 @@ pub(super) struct EdgeNode {
     pub commits_until: Millis,
     /// The same for every turn, whether it writes or not: the edge is starved of its core.
     pub turn_ms: u64,
+    /// If set, messages queue up, and it takes a millisecond to read so many bytes of them.
+    pub work_bytes_per_ms: Option<usize>,
     /// When it was last so slow that it may have seemed silent.
     pub slow_until: Millis,
 }
@@ -91,6 +94,7 @@ pub(super) struct Process {
     pub shown: Shown,
     pub sights: Sights,
     inbox: Vec<Event>,
+    work_queue: WorkQueue,
     /// When each open request was taken.
     open: BTreeMap<RequestId, Millis>,
     /// What each request of the open transaction has put on the disk.
@@ -120,8 +124,14 @@ impl World {
     }
 
     pub fn arrive(&mut self, edge: EdgeId, event: Event) {
-        if let Some(process) = &mut self.node(edge).process {
-            process.inbox.push(event);
+        let now = self.now;
+        if let EdgeNode { process: Some(process), work_bytes_per_ms, .. } = self.node(edge) {
+            match (event, *work_bytes_per_ms) {
+                (Event::Message((from, _), message), Some(speed)) => {
+                    process.work_queue.push(from, message, speed, now)
+                }
+                (event, _) => process.inbox.push(event),
+            }
             let commit_ms = self.rng_of(Source::Turn(edge)).random_range(0..4);
             self.wake(edge, commit_ms);
         }
@@ -272,8 +282,9 @@ impl World {
                     outputs.truncate(self.rng_of(Source::Turn(id)).random_range(0..=outputs.len()));
                 }
                 let node = self.node(id);
+                let work_ms = node.process.as_ref().map_or(0, |it| it.work_queue.turn_ms);
                 node.commits_until =
-                    now + node.turn_ms + if has_written { node.commit_ms } else { 0 };
+                    now + work_ms + node.turn_ms + if has_written { node.commit_ms } else { 0 };
                 if node.commits_until > now + TURN_MAX_MS {
                     node.slow_until = node.commits_until;
                 }
@@ -290,6 +301,7 @@ impl World {
                 match &self.node(id).process {
                     Some(process) if !dies => {
                         let delay_ms = process.edge.next_timer().saturating_sub(clock).max(1);
+                        let delay_ms = if process.work_queue.is_empty() { delay_ms } else { 1 };
                         self.wake(id, delay_ms);
                     }
                     _ => self.kill(id),
@@ -384,6 +396,7 @@ impl World {
                     shown: Shown::default(),
                     sights: Sights::default(),
                     inbox,
+                    work_queue: WorkQueue::default(),
                     open,
                     wrote,
                     was_alone,
@@ -516,6 +529,7 @@ impl Process {
         let mut too_early = Vec::new();
         // Writes that depend on something which the edge has yet to get back.
         let mut blind = Vec::new();
+        self.work_queue.work(&mut self.edge, now, clock, disk);
         for event in self.inbox.drain(..) {
             match event {
                 Event::Message((from, _), bytes) => {

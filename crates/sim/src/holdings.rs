@@ -203,14 +203,22 @@ impl World {
     }
 
     /// A phone that has synced with edges that agree equals them, whatever was lost before, but for
-    /// its own updates that are still on their way.
+    /// its own updates that are still on their way, and the totals that it `may_lack`.
     pub fn judge_phone(
         &mut self,
         number: usize,
         edges: &Reading,
         on_the_way: &BTreeSet<usize>,
+        may_lack: &BTreeSet<Place>,
     ) -> Result<()> {
-        let sliced = self.mix.has_slices.then(|| self.model_of_edges(number, edges)).transpose()?;
+        // Where it may lack a total, its rows must follow from as much of that as it has.
+        let mut due = edges.clone();
+        for (&place, level) in due.levels.iter_mut().filter(|it| may_lack.contains(it.0)) {
+            let held = self.phones[number].folder.reading.level(place);
+            *level = Level { up: level.up.min(held.up), down: level.down.min(held.down) };
+        }
+        let is_modelled = self.mix.has_slices || !may_lack.is_empty();
+        let sliced = is_modelled.then(|| self.model_of_edges(number, &due)).transpose()?;
         let replica = sliced.as_ref().map_or_else(|| self.first_replica(), Ok)?;
         let Phone { device, folder, .. } = &self.phones[number];
         if self.mix.has_rows && on_the_way.is_empty() {

@@ -42,6 +42,7 @@ mod tokens;
 mod twins;
 mod upgrades;
 mod verdict;
+mod work_queue;
 mod world;
 
 use std::{

@@ -176,7 +176,12 @@ impl World {
         if !self.mix.has_rows || self.rng.random_bool(0.4) {
             return Ok(());
         }
-        let (table, is_new) = (relation("forms"), self.rng.random_bool(0.25));
+        let is_new = self.rng.random_bool(0.25);
+        self.write_row(number, is_new)
+    }
+
+    pub fn write_row(&mut self, number: usize, is_new: bool) -> Result<()> {
+        let table = relation("forms");
         let id = if is_new { self.next_value() } else { self.rng.random_range(0..KEYS) };
         let known = self.phones[number].device.holder().row_state(table, &id.into());
         let edit = match self.random_row_edit(id, known.is_present()) {
@@ -189,6 +194,7 @@ impl World {
 
         let Phone { device, folder, .. } = &mut self.phones[number];
         let (saved, before) = (device.status().saved, values_in(device.holder().read(table)));
+        let inserter = device.inserter();
         let adds = probe.map(|(tally, key, op)| (tally, key.into(), op));
         let edits = std::slice::from_ref(&edit);
         let write = device.write_with_rows(&mut folder.disk, adds, edits, clock_ms)?;
@@ -204,7 +210,7 @@ impl World {
         let is_shown = written.iter().all(|it| after.contains(it)) && after != before;
         ensure!(is_shown, "phone {number} does not show its {edit:?}");
 
-        let row = RowWrite::of_edit(&WIDEST[table], &edit, &known, clock_ms)?;
+        let row = RowWrite::of_edit(&WIDEST[table], &edit, &known, clock_ms, inserter)?;
         let row = row.expect("each of these edits changes something");
         let digest = digest(&Update::of_row(&row).cell);
         let beaten = before.difference(&after).copied().collect();

@@ -276,12 +276,14 @@ impl World {
     }
 
     /// Whether `edge` has been up, and quick enough to be heard, ever `since`, and has the layout of `peer`.
-    fn has_run(&self, edge: EdgeId, peer: EdgeId, since: Millis) -> bool {
+    pub(super) fn has_run(&self, edge: EdgeId, peer: EdgeId, since: Millis) -> bool {
         let node = &self.edges[usize::from(edge.0)];
         let layout = |it| self.edge(it).map(|it| &it.charter().layout);
         layout(edge) == layout(peer)
             && node.stopped == 0
             && !node.disk.is_full
+            // It finds that its disk has room again only at its next turn.
+            && node.process.as_ref().is_none_or(|it| !it.is_frozen)
             && node.turn_ms + node.commit_ms <= TURN_MAX_MS
             && node.troubled_until.max(node.thawed_at).max(node.slow_until) <= since
     }

@@ -28,6 +28,8 @@ struct Agreement {
     since: Millis,
     reading: Reading,
     version: Option<VersionId>,
+    /// Each total that has outlived its writes, and that edges have kept from phones: until when, at most.
+    withheld: BTreeMap<Place, Millis>,
 }
 
 /// The adds to one key that one ledger has been sent.
@@ -88,8 +90,7 @@ impl World {
             let mut lost = if is_late { self.lost_unfounded_ledgers() } else { Ledgers::new() };
             lost.extend(self.record.sealed);
             let agreed = self.judge_edges(&lost);
-            let for_phones = agreed.as_ref().ok().filter(|it| !self.keeps_a_loss_from_phones(it));
-            agreement = self.judge_current_phones(agreement, for_phones)?;
+            agreement = self.judge_current_phones(agreement, agreed.as_ref().ok())?;
             match agreed.and_then(|it| self.judge_phones(&it, round, &lost)) {
                 Ok(()) if is_reconciled => return Ok(lost),
                 Ok(()) => ensure!(!is_late, "30 s after healing, the last file is not in force"),
@@ -158,18 +159,20 @@ impl World {
         self.judge_books(&edges, &reading)?;
         self.judge_totals(&edges, &reading)?;
         let version = edges[0].charter().versions.current().map(|it| it.id());
-        Ok(Agreement { since: self.now, reading, version })
+        let withheld = self.withheld_losses(&reading).map(|place| (place, Millis::MAX)).collect();
+        Ok(Agreement { since: self.now, reading, version, withheld })
     }
 
-    /// Whether edges show their own readers a total that has outlived its writes, and that they do not share yet.
-    /// No phone is sent that until a roll call has sought the writes. In the end each must have it all the same.
-    fn keeps_a_loss_from_phones(&self, Agreement { reading, .. }: &Agreement) -> bool {
+    /// The totals that have outlived their writes, and that edges show their own readers but do not share yet.
+    /// No phone is sent one until a roll call has sought the writes. In the end each must have it all the same.
+    fn withheld_losses(&self, reading: &Reading) -> impl Iterator<Item = Place> {
         let outlived = self.record.claims.iter().filter(|it| self.record.may_be_outlived(it));
         let places = BTreeSet::from_iter(outlived.filter_map(|it| it.effect.place()));
-        self.layout.edges().filter_map(|it| self.edge(it)).any(|edge| {
-            let shared = reading.shared_by(edge);
-            places.iter().any(|&place| shared.level(place) != reading.level(place))
-        })
+        let edges = self.layout.edges().filter_map(|it| self.edge(it));
+        let shared = Vec::from_iter(edges.map(|edge| reading.shared_by(edge)));
+        places
+            .into_iter()
+            .filter(move |&it| shared.iter().any(|at| at.level(it) != reading.level(it)))
     }
 
     /// A phone gets no second try: if its sync began after the edges had come to agree, and it was
@@ -184,7 +187,9 @@ impl World {
                 before.reading.covers(&now.reading) && before.version == now.version
             })
         };
-        let Some(agreement) = before.filter(is_unchanged) else { return Ok(now.cloned()) };
+        let Some(mut agreement) = before.filter(is_unchanged) else { return Ok(now.cloned()) };
+        agreement.withheld.values_mut().for_each(|until| *until = self.now.min(*until));
+        agreement.withheld.extend(now.iter().flat_map(|now| &now.withheld));
         for number in 0..self.phones.len() {
             let phone = &self.phones[number];
             if phone.current_from >= Some(agreement.since) {
@@ -196,10 +201,16 @@ impl World {
                 let wrote = phone.folder.wrote.iter().copied();
                 on_the_way
                     .extend(wrote.filter(|&it| self.record.may_be_under_a_lost_total(&claims[it])));
-                self.judge_phone(number, &agreement.reading, &on_the_way).with_context(|| {
-                    format!("phone {number} is told that it is current, by edges that agree")
-                })?;
+                let withheld = agreement.withheld.iter();
+                let withheld = withheld.filter(|it| phone.current_from < Some(*it.1));
+                let may_lack = BTreeSet::from_iter(withheld.map(|(&place, _)| place));
+                self.judge_phone(number, &agreement.reading, &on_the_way, &may_lack).with_context(
+                    || format!("phone {number} is told that it is current, by edges that agree"),
+                )?;
                 self.note_path("current_phones_checked");
+                if !may_lack.is_empty() {
+                    self.note_path("current_phones_checked_beside_a_lost_total");
+                }
             }
         }
         Ok(Some(agreement))
@@ -209,7 +220,8 @@ impl World {
         (0..self.phones.len()).try_for_each(|number| {
             self.judge_syncs(number, round, lost)
                 .and_then(|()| {
-                    self.judge_phone(number, &agreement.reading, &self.phones[number].on_the_way())
+                    let on_the_way = self.phones[number].on_the_way();
+                    self.judge_phone(number, &agreement.reading, &on_the_way, &BTreeSet::new())
                 })
                 .with_context(|| format!("phone {number}"))
         })

@@ -2,6 +2,8 @@
 //!
 //! Invariant: a spelling that could mean two values is refused, never guessed.
 
+use data_encoding::HEXLOWER_PERMISSIVE;
+
 /// Doubles hold every integer below this. A greater one that has been through a double may be rounded.
 pub const EXACT_MAX: u64 = 1 << 53;
 
@@ -147,7 +149,7 @@ fn with_mark(text: &str, mark: char) -> Option<String> {
 /// Bytes as PostgreSQL writes them, `\x0aff`, or as pandas does, `b'\n\xff'`. Neither is base64.
 pub fn bytes(text: &str) -> Option<Vec<u8>> {
     if let Some(digits) = text.strip_prefix(r"\x") {
-        return hex::decode(digits).ok();
+        return HEXLOWER_PERMISSIVE.decode(digits.as_bytes()).ok();
     }
     let within = |quote| text.strip_prefix('b')?.strip_prefix(quote)?.strip_suffix(quote);
     let mut rest = within('\'').or_else(|| within('"'))?.bytes();
@@ -155,7 +157,7 @@ pub fn bytes(text: &str) -> Option<Vec<u8>> {
     while let Some(byte) = rest.next() {
         bytes.push(match byte {
             b'\\' => match rest.next()? {
-                b'x' => hex::decode([rest.next()?, rest.next()?]).ok()?[0],
+                b'x' => HEXLOWER_PERMISSIVE.decode(&[rest.next()?, rest.next()?]).ok()?[0],
                 b'n' => b'\n',
                 b'r' => b'\r',
                 b't' => b'\t',

@@ -79,7 +79,8 @@ impl Record {
                 }
             } else {
                 let rest = &self.source[at..];
-                let field = &rest[..rest.iter().position(ends_field).unwrap_or(rest.len())];
+                let field =
+                    &rest[..memchr::memchr3(separator, b'\r', b'\n', rest).unwrap_or(rest.len())];
                 self.unquoted.extend(if is_padded { field.trim_ascii_end() } else { field });
                 at += field.len();
             }
@@ -102,7 +103,7 @@ impl Record {
         let opened = *line;
         loop {
             let rest = &self.source[at..];
-            let quote = rest.iter().position(|&byte| byte == b'"');
+            let quote = memchr::memchr(b'"', rest);
             self.unquoted.extend(&rest[..quote.unwrap_or(rest.len())]);
             match quote {
                 Some(quote) if rest.get(quote + 1) == Some(&b'"') => {

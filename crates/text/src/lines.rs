@@ -51,7 +51,7 @@ impl<R: BufRead> Lines<R> {
         let start = buffer.len();
         loop {
             let available = self.input.fill_buf()?;
-            let end = available.iter().position(|byte| matches!(byte, b'\n' | b'\r'));
+            let end = memchr::memchr2(b'\n', b'\r', available);
             let length = end.map_or(available.len(), |end| end + 1);
             buffer.extend_from_slice(&available[..length]);
             self.input.consume(length);

@@ -7,7 +7,7 @@ from typing import Self
 
 from .model import TABLES, TEAMS, Entry, Row, derive, differing
 
-FRESH_S, SETTLING_S, NEVER = 5, 11, float("inf")
+FRESH_S, SETTLING_S, REMEMBERED, NEVER = 5, 11, 32, float("inf")
 Value = tuple[str, int]  # A column of a form, and the write that it names
 
 
@@ -165,13 +165,13 @@ class Judge:
 
     def forward(self) -> None:
         """No replica shows a value again that it has let go, or loses a sale or a mark."""
-        states = defaultdict(lambda: (set(), set(), set(), {}))
+        states = defaultdict(lambda: (set(), set(), set(), {}, {}))
         events = [*self.reads, *(write for write in self.of["write"] if write["ok"])]
         # Reads of an edge overlap, so each is held only against those that had ended when it began.
         steps = [(it[when], when == "end", at) for at, it in enumerate(events) for when in ("start", "end")]
         for _, has_ended, at in sorted(steps):
             event = events[at]
-            shown, gone, sold, since = states[event["node"], event["life"]]
+            shown, gone, sold, since, covers = states[event["node"], event["life"]]
             where = f"{event['node']} at {event['start']}"
             if event["op"] == "write":
                 if has_ended:
@@ -183,15 +183,47 @@ class Judge:
             now |= {("b", row["b"]) for name in ("placed", "even") for row in rows.get(name, ()) if "forms" not in rows}
             counted = {(name, row["id"]) for name in ("sales", "marks") for row in rows.get(name, ())}
             if not has_ended:
-                self.hold("nothing_comes_back", not now & gone, f"{where}: {now & gone}")
+                back = now & gone | {it for it in now & covers.keys() if not self.may_uncover(covers[it], event)}
+                self.hold("nothing_comes_back", not back, f"{where}: {back}")
+                event["deleted"] = {(it[0], covers[it]) for it in now & covers.keys()}
                 lacks = {it for it in sold - counted if it[0] in rows}
                 self.hold("never_backward", not lacks, f"{where}: {sorted(lacks)[:5]}")
                 continue
-            gone.update(value for value in shown - now if since[value] < event["start"])
+            # A value that only gave way to one of another insert shows again if that insert alone is deleted.
+            forms = {key_of(form): form for form in rows.get("forms", ())}
+            gone.update(it for it in shown - now if since[it] < event["start"] and not self.is_hidden(it, forms, rows))
+            for value in shown - now - gone - covers.keys() if forms else ():
+                if since[value] < event["start"]:
+                    covers[value] = forms[tuple(self.writes[value[1]]["update"]["key"])][value[0]]
+            # A value that shows again says that what had hidden it is deleted.
+            gone.update(event["deleted"])
             gone.update(earlier for value in now - shown for earlier in self.past(value))
             since.update({value: event["end"] for value in now - shown})
             shown.update(now)
             sold.update(counted)
+
+    def may_uncover(self, number: int, read: Entry) -> bool:
+        """Whether a delete, made before this read ended, can have seen the insert on which this write stands."""
+        cover = self.writes[number]
+        insert = self.writes.get(self.origin(number) or (cover["update"]["seen"] or {}).get("born"), cover)
+        others = (it for it in self.writes.values() if it["update"]["key"] == cover["update"]["key"])
+        deletes = (it for it in others if it["update"]["kind"] == "delete" and it["ok"] is not False)
+        return any(it["start"] < read["end"] and self.may_see(it, insert) for it in deletes)
+
+    def origin(self, number: int) -> int | None:
+        """The insert that a write is, or whose row it showed. A server's edge may have had another."""
+        write = self.writes.get(number, {"update": {"kind": None}})
+        return number if write["update"]["kind"] == "insert" else (write.get("before") or {}).get("born")
+
+    def is_hidden(self, value: Value, forms: dict[tuple[str, int], Row], rows: dict[str, list[Row]]) -> bool:
+        """Whether a value that has left a replica may only have lost to one of an insert that was made apart."""
+        if value[1] not in self.writes:
+            return False
+        write = self.writes[value[1]]
+        if "forms" not in rows:
+            return any(it["update"]["kind"] == "insert" for it in self.rivals(write))
+        form = forms.get(tuple(write["update"]["key"]))
+        return bool(form) and (not self.origin(value[1]) or self.origin(value[1]) != self.origin(form[value[0]]))
 
     def is_sound(self, edge: str, start: float, end: float) -> bool:
         """Whether the edge ran, with room and with no link of the cluster cut, from well before `start` to `end`."""
@@ -244,18 +276,32 @@ class Judge:
             self.hold("no_crash", fault["kind"] != "crashed", str(fault))
 
     def overruled(self) -> None:
-        """A phone's insert that nobody else ever showed, and that no write can have replaced, is reported."""
+        """An insert that no delete can have seen keeps its row there, or is reported."""
         listed = (row for read in self.reads for row in read.get("undelivered", ()) if row["reason"] == "overruled")
         reported = {int(number) for row in listed for number in re.findall(r"born\D+(\d+)", str(row))}
-        replaced = {value for write in self.writes.values() for value in self.replaced(write)}
+        deleted = {tuple(it["update"]["key"]) for it in self.writes.values() if it["update"]["kind"] == "delete"}
         for quiet in self.agreements:
             for form in quiet["rows"]["forms"]:
-                self.hold("only_losers_overruled", form["born"] not in reported, f"at {quiet['start']}: {form['born']}")
-        for number, write in self.writes.items():
-            end = next((it["start"] for it in self.agreements if it["start"] > write["end"]), None)
-            if not (end and "after" in write and write["update"]["kind"] == "insert" and self.keeps_disk(write, end)):
-                continue
-            unsure = (it for it in self.rivals(write) if "before" not in it and write["start"] < it["start"] < end)
-            others = {node for node, _ in self.first_shown[number]} - {write["node"]}
-            if not (others or ("born", number) in replaced or any(unsure)):
-                self.hold("overruled_is_reported", number in reported, f"{write['node']}: insert {number}")
+                # A loser shows again if the winner alone is deleted.
+                is_right = form["born"] not in reported or key_of(form) in deleted
+                self.hold("only_losers_overruled", is_right, f"at {quiet['start']}: {form['born']}")
+            there = {key_of(form) for form in quiet["rows"]["forms"]}
+            for insert in (it for it in self.owed_once(quiet) if it["update"]["kind"] == "insert"):
+                number, key = insert["update"]["id"], insert["update"]["key"]
+                others = [it for it in self.writes.values() if it["update"]["key"] == key and it is not insert]
+                others = [it for it in others if it["ok"] is not False and it["start"] < quiet["start"]]
+                if self.may_be_deleted(insert, others):
+                    continue
+                is_crowded = sum(it["update"]["kind"] == "insert" for it in others) >= REMEMBERED
+                stands = tuple(key) in there or (is_crowded and number in reported)
+                self.hold("unseen_insert_stands", stands, f"at {quiet['start']}: insert {number}")
+
+    def may_be_deleted(self, insert: Entry, others: list[Entry]) -> bool:
+        return any(it["update"]["kind"] == "delete" and self.may_see(it, insert) for it in others)
+
+    def may_see(self, write: Entry, insert: Entry) -> bool:
+        """A phone's insert leaves it no sooner than its next sync."""
+        if write["node"] == insert["node"] or "before" not in insert:
+            return write["end"] > insert["start"]
+        syncs = (it["start"] for it in self.of["sync"] if it["node"] == insert["node"] and it["end"] > insert["start"])
+        return write["end"] > min(syncs, default=NEVER)

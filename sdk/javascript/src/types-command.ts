@@ -16,6 +16,7 @@ interface Column {
 interface Relation {
   name: string;
   columns: Column[];
+  inserted: Column[] | null;
   keyLength: number;
   operations: string[];
   value: string;
@@ -33,9 +34,11 @@ function tuple(columns: Column[]): string {
   return `[${columns.map(given).join(", ")}]`;
 }
 
-function declare({ name, columns, keyLength, operations, value }: Relation): string {
+const record = (columns: Column[]) => `{ ${columns.map((it) => `${quoted(it.name)}: ${typeOf(it)}`).join("; ")} }`;
+
+function declare({ name, columns, inserted, keyLength, operations, value }: Relation): string {
   return `  ${quoted(name)}: {
-    row: { ${columns.map((column) => `${quoted(column.name)}: ${typeOf(column)}`).join("; ")} };
+    row: ${record(columns)};${inserted ? `\n    inserted: ${record(inserted)};` : ""}
     columns: ${tuple(columns)};
     key: ${tuple(columns.slice(0, keyLength))};
     operation: ${operations.map((it) => `"${it}"`).join(" | ") || "never"};

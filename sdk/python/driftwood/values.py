@@ -1,5 +1,6 @@
 """Python's own values, to the library's and back."""
 
+import gc
 import pickle
 from collections import namedtuple
 from collections.abc import Mapping
@@ -15,6 +16,7 @@ Columns = Mapping[str, object]
 
 _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
+_MANY_ROWS = 10_000
 
 
 def _micros(time: datetime) -> int:
@@ -80,7 +82,15 @@ def from_pickled(rows: PickledRows) -> list[tuple]:
         if convert := _FROM_NATIVE.get(type(sample)):
             columns[place] = [None if value is None else convert(value) for value in columns[place]]
     # Unlike `_make`, this runs no Python for each row.
-    return list(map(tuple.__new__, repeat(_row_type(tuple(rows.columns))), zip(*columns)))
+    made = map(tuple.__new__, repeat(_row_type(tuple(rows.columns))), zip(*columns))
+    if not (columns and len(columns[0]) >= _MANY_ROWS and gc.isenabled()):
+        return list(made)
+    # The collector would walk all the rows so far, again and again: five times the work of making them.
+    gc.disable()
+    try:
+        return list(made)
+    finally:
+        gc.enable()
 
 
 @lru_cache(maxsize=256)

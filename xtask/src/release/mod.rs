@@ -67,7 +67,13 @@ pub fn run(options: &Options) -> Result<()> {
     eprintln!("\nThe release is in {}.", dist.display());
 
     if options.check {
-        shell::run(shell::outside_cargo(root().join("xtask/check-release.sh")).arg(&dist))?;
+        let check = || shell::outside_cargo(root().join("xtask/check-release.sh"));
+        shell::run(check().arg(&dist))?;
+        if root().join(".git").exists() {
+            shell::run(check().arg("--from-git"))?;
+        } else {
+            eprintln!("SKIPPED: installing from a git URL, since this is no clone");
+        }
     }
     Ok(())
 }

@@ -10,6 +10,7 @@ use fantoccini::{
     Client, ClientBuilder, Locator,
     actions::{InputSource, MOUSE_BUTTON_LEFT, MouseActions, PointerAction},
     error::CmdError,
+    key::Key,
 };
 use hyper_util::client::legacy::connect::HttpConnector;
 use serde_json::{Value as Json, json};
@@ -72,6 +73,10 @@ impl Browser {
         self.runtime.block_on(self.client.goto(url)).unwrap();
     }
 
+    pub fn reload(&self) {
+        self.runtime.block_on(self.client.refresh()).unwrap();
+    }
+
     /// Presses the mouse's button, does `meanwhile`, and lets go. It is not tried again.
     pub fn clicks_slowly(&self, selector: &str, meanwhile: impl FnOnce()) {
         let element = self.runtime.block_on(self.client.find(Locator::Css(selector))).unwrap();
@@ -99,8 +104,9 @@ impl Browser {
     pub fn types(&self, selector: &str, text: &str) {
         self.until_done(async || {
             let field = self.client.find(Locator::Css(selector)).await?;
-            field.clear().await?;
-            field.send_keys(text).await
+            // `clear` fires no input event, so a page that is redrawn would put the old text back.
+            let erase = format!("{}a{}{}", Key::Control, Key::Null, Key::Backspace);
+            field.send_keys(&(erase + text)).await
         });
     }
 

@@ -305,7 +305,9 @@ fn an_edge_on_a_folder_from_before_a_restore_passes_on_nothing_of_its_charter() 
     for seat in 0..2 {
         // Neither need be current, since the third keeper may have counts that they lack.
         desk.await_answer(&format!("read campaigns --at {seat}"));
-        desk.fails(&format!("read by_mistake --at {seat}"), "by_mistake");
+        // Asked once: `fails` would ask again until an answer that is not current had gone away.
+        let leak = desk.feed_once(&format!("read by_mistake --at {seat}"), "");
+        assert_says(&leak.unwrap_err(), "by_mistake");
     }
     // The restored edges have that from beside their own witnesses.
     assert_says(&desk.run("revoke"), "thief");

@@ -109,6 +109,27 @@ fn import(desk: &Desk, arguments: &str, file: impl AsRef<[u8]>) -> Result<String
 }
 
 #[test]
+fn a_keys_last_row_wins_in_whichever_batch_and_a_refusal_ends_a_long_import_at_its_batch() {
+    let desk = Desk::new(
+        "CREATE TABLE t (id NUMERIC PRIMARY KEY, day DATE) ON CONFLICT KEEP ALL;
+         GRANT ALL ON t TO operator;",
+    );
+    let _cluster = desk.up(3);
+    // The third batch repeats the second's keys in another spelling.
+    let line = |n: u32| match n {
+        4000..6000 => format!("{}.0,2027-01-02\n", n - 2000),
+        12_500 => "0,2027-02-31\n".into(),
+        _ => format!("{n},2027-01-01\n"),
+    };
+    let file = format!("id,day\n{}", String::from_iter((0..18_000).map(line)));
+    let refusal = import(&desk, "t a.csv", file).unwrap_err();
+    assert_says(&refusal, "line 12502: column day");
+    assert_says(&refusal, "Go on with --skip 12001");
+    let rows = desk.run("export t --format csv");
+    assert_eq!(["2027-01-01", "2027-01-02"].map(|day| rows.matches(day).count()), [8000, 2000]);
+}
+
+#[test]
 fn a_file_as_another_program_saves_it_gives_the_same_rows() {
     let desk = Desk::new(ITEMS);
     let _cluster = desk.up(1);

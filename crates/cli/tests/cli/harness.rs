@@ -90,7 +90,7 @@ impl Desk {
         !until(|| self.feed_once(line, ""), Result::is_ok).unwrap().contains(NOT_CURRENT)
     }
 
-    fn feed_once(&self, line: &str, input: &str) -> Result<String, String> {
+    pub fn feed_once(&self, line: &str, input: &str) -> Result<String, String> {
         let mut child = self.command(line).stderr(Stdio::piped()).spawn().unwrap();
         // A command that fails may not read it all.
         _ = child.stdin.take().unwrap().write_all(input.as_bytes());

@@ -1,4 +1,4 @@
-//! Folders of other versions. `../folders/make.py` tells what those of storage versions 2, 3 and 6 to 10 hold.
+//! Folders of other versions. `../folders/make.py` tells what those of storage versions 2, 3 and 6 to 11 hold.
 
 use std::{
     collections::BTreeMap,
@@ -44,21 +44,24 @@ fn unpack(version: impl Display) -> Site {
     Site::stopped(desk, EDGES)
 }
 
-/// A witness is named for its folder's path, which follows its id in the file.
+/// A witness's file ends with its folder's path, and is named for that or for an edge's seat.
 fn move_witnesses(desk: &Desk) {
     // An edge keeps its rules there too.
     let is_witness = |path: &Path| path.extension().is_some_and(|it| it == "witness");
     for (path, contents) in
         files(&desk.path("witnesses")).into_iter().filter(|it| is_witness(&it.0))
     {
-        let (id, old_path) = contents.split_at(16);
         // The folders were made in one below /tmp.
+        let (id, old_path) =
+            contents.split_at(contents.windows(5).position(|it| it == b"/tmp/").unwrap());
         let below = PathBuf::from_iter(Path::new(str::from_utf8(old_path).unwrap()).iter().skip(3));
         let folder = desk.path("").join(below).canonicalize().unwrap();
         let folder = folder.as_os_str().as_encoded_bytes();
-        let name = format!("{:032x}.witness", xxh3_128(folder));
-        fs::write(path.with_file_name(name), [id, folder].concat()).unwrap();
-        fs::remove_file(path).unwrap();
+        fs::write(&path, [id, folder].concat()).unwrap();
+        if !path.file_name().unwrap().to_string_lossy().starts_with("edge-") {
+            let name = format!("{:032x}.witness", xxh3_128(folder));
+            fs::rename(&path, path.with_file_name(name)).unwrap();
+        }
     }
 }
 
@@ -141,7 +144,7 @@ fn assert_everything_counts_once(site: &mut Site) {
 /// Otherwise the other tests would pass without migrating those.
 #[test]
 fn the_folders_of_each_version_have_every_kind_of_record() {
-    for version in [2, 3, 6, 7, 8, 9, 10] {
+    for version in [2, 3, 6, 7, 8, 9, 10, 11] {
         let desk = &unpack(version).desk;
         let kinds =
             [(2, "checkpoint"), (3, "edit"), (4, "batch"), (5, "book"), (6, "mark"), (7, "tree")];
@@ -190,6 +193,11 @@ fn folders_of_version_9_count_exactly_with_their_witnesses() {
 #[test]
 fn folders_of_version_10_count_exactly_with_their_witnesses() {
     count_with_witnesses(10);
+}
+
+#[test]
+fn folders_of_version_11_count_exactly_with_their_witnesses() {
+    count_with_witnesses(11);
 }
 
 #[test]
@@ -247,6 +255,11 @@ fn folders_of_version_10_count_exactly_without_their_witnesses() {
 }
 
 #[test]
+fn folders_of_version_11_count_exactly_without_their_witnesses() {
+    count_without_witnesses(11);
+}
+
+#[test]
 fn folders_of_2c0f1acd_count_exactly_without_their_witnesses() {
     count_without_witnesses("10-of-2c0f1acd");
 }
@@ -290,6 +303,11 @@ fn a_backup_of_version_9_is_restored() {
 #[test]
 fn a_backup_of_version_10_is_restored() {
     restore_backup(10);
+}
+
+#[test]
+fn a_backup_of_version_11_is_restored() {
+    restore_backup(11);
 }
 
 #[test]

@@ -65,8 +65,9 @@ fn the_example_runs_as_its_readme_says() {
     desk.fails("device ada insert forms team=red", "a key of `forms`");
     desk.fails("device ada insert sites id=x address=y", "writers = 'devices'");
 
-    desk.run("write delete forms red,f1");
     desk.run("device bo insert forms team=red id=f1 note=again");
+    desk.run("device ada insert forms team=red id=f1 note=later");
+    desk.run("device ada sync");
     desk.run("device bo sync");
     assert_says(&desk.run("device bo status"), "Overruled: 1");
     assert_eq!(desk.json("device bo undelivered")["writes"][0]["columns"]["note"], "again");

@@ -1,6 +1,7 @@
 //! `driftwood status`.
 
-use driftwood_client::Profile;
+use driftwood_client::{Profile, api::ClusterStatus};
+use driftwood_protocol::{EdgeId, Layout};
 use serde_json::{Value as Json, json};
 
 use crate::harness::{Desk, PINECREST, assert_says};
@@ -38,6 +39,8 @@ fn status_names_the_edge_and_the_variable_that_differ() {
     let profile = desk.profile();
     let edges = vec![stray.url(), profile.edges[0].clone(), profile.edges[0].clone()];
     Profile { edges, ..profile }.save(&desk.path("split.toml")).unwrap();
+    // Until the second edge answers, `status` asks the first in its place, as the roster says.
+    desk.run("schema --profile split.toml --at 0 --patience 60");
     desk.run("status --profile split.toml --wait 60");
 
     desk.run("write add impressions 7");
@@ -85,4 +88,11 @@ fn status_counts_each_device_once_however_often_and_wherever_it_syncs() {
     assert_says(&metrics, &format!("driftwood_devices{{sdk=\"{version}\"}} 2"));
     desk.run("device settled-1 sync");
     assert_says(&desk.run("status --wait 60"), &format!("each edge started: {version} (2)"));
+}
+
+#[test]
+fn a_note_says_which_edge_takes_over_a_copy_from_which() {
+    let layout = Layout::for_edges(4).retiring(EdgeId(1)).unwrap();
+    let notes = ClusterStatus::new(Vec::new(), &layout).notes.join("\n");
+    assert_says(&notes, "Copies are moving: ledger 0 from edge 1 to edge 3");
 }

@@ -6,6 +6,7 @@
 
 Version 3 was made in the same way by 33c14bf, version 6 by 9cbd458, version 7 by 64657575,
 version 8 by 359c24dc, version 9 by b61d631c, and version 10 by c662031f and, as `10-of-2c0f1acd`, by 2c0f1acd.
+Version 11 was made by 6d29e789. Its rows are in the fault case `rows-of-storage-version-11-open-whole`.
 
 `old_folders.rs` checks that each archive has every kind of record.
 

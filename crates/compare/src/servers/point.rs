@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use driftwood_lab::{
     load::{
+        findings::Finding,
         model::Miscount,
         score::{Score, Waits},
     },
@@ -30,6 +31,8 @@ pub struct Point {
     pub finished_rate: f64,
     pub syncs_due: u64,
     pub syncs_finished: u64,
+    /// Whether any of those made do with a list that was not called current, which is no quick sync.
+    pub has_stale_syncs: bool,
     /// Of all syncs that were due. `None` if that many never finished.
     pub wait_p50_ms: Option<f64>,
     pub wait_p99_ms: Option<f64>,
@@ -88,6 +91,7 @@ impl Point {
             finished_rate: finished as f64 / reading.elapsed_s.max(plan.duration_s()),
             syncs_due: due,
             syncs_finished: finished,
+            has_stale_syncs: totals.findings.has(Finding::SyncNotCurrent),
             wait_p50_ms: wait_ms(0.5),
             wait_p99_ms: wait_ms(0.99),
             syncs_per_cpu_s: ratio(finished, reading.cpu_s),
@@ -97,10 +101,10 @@ impl Point {
             pack_bytes_mean: ratio(pack_bytes, pack_syncs as f64),
             reading,
             verdict: Verdict::default(),
-            wrong_answers: totals.wrong_answers + totals.backward_reads,
+            wrong_answers: totals.findings.wrong_answers() + totals.findings.backward_reads(),
             lost: miscount.map(|miscount| miscount.lost),
             doubled: miscount.map(|miscount| miscount.doubled),
-            findings: totals.findings.clone(),
+            findings: totals.findings.examples(),
         };
         if let Some(Miscount { lost, doubled }) = miscount.filter(|it| *it != Miscount::default()) {
             point.findings.push(format!("{lost} impressions were lost, and {doubled} doubled"));
@@ -112,7 +116,9 @@ impl Point {
         let Reading { tool_lag_p99_ms, tool_share, others_share, .. } = self.reading;
         if self.wrong_answers + self.lost.unwrap_or(0) + self.doubled.unwrap_or(0) > 0 {
             Verdict::Wrong
-        } else if self.wait_p99_ms.is_some_and(|wait_ms| wait_ms < WAIT_MAX_MS) {
+        } else if !self.has_stale_syncs
+            && self.wait_p99_ms.is_some_and(|wait_ms| wait_ms < WAIT_MAX_MS)
+        {
             Verdict::Met
         } else if tool_lag_p99_ms > TOOL_LAG_MAX_MS || tool_share > TOOL_SHARE_MAX {
             Verdict::ToolSlow
@@ -169,6 +175,12 @@ mod tests {
     fn syncs_that_never_finish_count_among_the_slowest() {
         assert_eq!(point(995, Reading::default(), None).verdict, Verdict::Met);
         assert_eq!(point(985, Reading::default(), None).verdict, Verdict::ServerSlow);
+    }
+
+    #[test]
+    fn a_rate_is_not_met_by_lists_that_are_not_current() {
+        let stale = Point { has_stale_syncs: true, ..point(1000, Reading::default(), None) };
+        assert_eq!(stale.judge(), Verdict::ServerSlow);
     }
 
     #[test]

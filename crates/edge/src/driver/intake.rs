@@ -6,7 +6,10 @@
 //! or a slow disk or a partition would turn devices away. Nor does the wait behind one large job, such
 //! as a bulk write, which says nothing of how many syncs the edge can serve.
 //!
-//! Invariant: there is no limit until syncs have waited too long, and an edge with time
+//! A keeper must also count what its mates take, and that work waits at the mates, where no sync's delay shows it.
+//! So the rate falls too while a busy core is [behind its peers](driftwood_protocol::Edge::is_swamped).
+//!
+//! Invariant: there is no limit until work has waited too long, and an edge with time
 //! to spare raises it at once to what that time can serve.
 
 use std::{
@@ -38,6 +41,8 @@ const UNLIMITED_PER_S: f64 = 100_000.0;
 /// While every sync is prompt, the rate is at least that which would keep the core's thread awake
 /// for this share of its time. It is small since handshakes, on other threads, may share the processor.
 const SAFE_AWAKE_SHARE: f64 = 0.125;
+/// A core that is behind, and awake for less of its time than this, waits for a disk or a link.
+const SWAMPED_AWAKE_SHARE: f64 = 0.2;
 /// Syncs and messages are taken for 20 ms each, so a turn that computes for longer has a large job.
 const LARGE_JOB_CPU: Duration = Duration::from_millis(60);
 
@@ -91,6 +96,7 @@ struct Period {
     queued_syncs: u32,
     last_sync_at: Instant,
     strict_until: Instant,
+    is_swamped: bool,
 }
 
 impl Intake {
@@ -107,6 +113,7 @@ impl Intake {
             queued_syncs: 0,
             last_sync_at: now,
             strict_until: now,
+            is_swamped: false,
         }))
     }
 
@@ -124,6 +131,11 @@ impl Intake {
     /// The core has been awake for `length`, until `now`.
     pub fn note_turn(&self, length: Duration, now: Instant) {
         self.period_at(now).awake += length;
+    }
+
+    /// The core has ended a turn behind its peers.
+    pub fn note_swamped(&self, now: Instant) {
+        self.period_at(now).is_swamped = true;
     }
 
     /// A sync that `arrived` then has been answered.
@@ -165,6 +177,9 @@ impl Period {
             // With no sync and no turn that is not a number, which `max` leaves out.
             rate_per_s = rate_per_s.max(SAFE_AWAKE_SHARE * capacity_per_s);
         }
+        if self.is_swamped && self.awake >= length.mul_f64(SWAMPED_AWAKE_SHARE) {
+            rate_per_s = DECREASE_MAX * self.rate_per_s.min(served_per_s.max(self.served_per_s));
+        }
         Self {
             began: now,
             rate_per_s: rate_per_s.clamp(RATE_MIN_PER_S, UNLIMITED_PER_S),
@@ -174,6 +189,7 @@ impl Period {
             longest_delay: Duration::ZERO,
             awake: Duration::ZERO,
             queued_syncs: 0,
+            is_swamped: false,
             ..*self
         }
     }
@@ -216,6 +232,22 @@ mod tests {
         let intake = Intake::new(now);
         assert!(crowd(&intake, &mut now, 50, 2.0) < 3.0);
         assert!(crowd(&intake, &mut now, 2, 1000.0) > 100.0);
+    }
+
+    #[test]
+    fn a_busy_core_that_is_behind_its_peers_takes_few_syncs_though_each_is_prompt() {
+        for (awake, is_limited) in [(PERIOD / 2, true), (PERIOD / 10, false)] {
+            let mut now = Instant::now();
+            let intake = Intake::new(now);
+            for _ in 0..8 {
+                (0..20).for_each(|_| intake.note_sync(Duration::ZERO, now));
+                intake.note_turn(awake, now);
+                intake.note_swamped(now);
+                now += PERIOD;
+            }
+            assert_eq!(intake.gap(now) == Duration::from_secs(1), is_limited);
+            assert!(crowd(&intake, &mut now, 2, 1000.0) > 100.0, "it stays shut");
+        }
     }
 
     #[test]

@@ -28,7 +28,7 @@ use backlog::{Backlog, Queued};
 pub(crate) use committed::{Committed, weight_bytes};
 pub(crate) use disk::CLUSTER_KEY;
 use disk::Disk;
-use driftwood_flow::Date;
+use driftwood_flow::{Author, Date};
 use driftwood_protocol::{Edge, Millis, Output, Request, RequestId};
 use driftwood_store::{Store, StoreError, Term};
 pub(crate) use feed::{Cursor, Feed, Step};
@@ -77,6 +77,8 @@ struct Shell {
     rules_file: RulesFile,
     /// Random, and the same for each core that this process opens.
     process: u128,
+    /// That of the last core that was spoiled.
+    author: Option<Author>,
     rules_fetcher: RulesFetcher,
     events: Events,
     backlog: Backlog,
@@ -118,6 +120,7 @@ impl Driver {
         let mut shell = Shell {
             rules_file: RulesFile::load(identity.foundings_path.with_extension("rules")),
             process: rand::random(),
+            author: None,
             rules_fetcher: RulesFetcher::default(),
             identity,
             disk,
@@ -185,6 +188,7 @@ impl Driver {
                     self.shell.release(outputs);
                 }
                 Err(error) => {
+                    self.shell.author = Some(self.edge.author().clone());
                     drop(self.edge);
                     // The next core will not know these, and the disk may be full.
                     self.shell.packs.clear();
@@ -203,6 +207,9 @@ impl Driver {
             self.shell.metrics.group_seconds.observe(began.elapsed().as_secs_f64());
             self.shell.events.is_catching_up.store(self.edge.is_catching_up(), Ordering::Relaxed);
             self.shell.packet_gap.set_ms(self.edge.packet_gap_ms());
+            if self.edge.is_swamped(self.shell.now()) {
+                self.shell.events.intake.note_swamped(Instant::now());
+            }
             if !self.edge.awaits_rules(self.shell.now()) {
                 self.shell.identity.awaiting_rules = None;
             }
@@ -284,7 +291,7 @@ impl Driver {
                 let came_at = now.saturating_sub(waited_ms).max(shell.doze.start);
                 let dozed_ms = shell.doze.end.saturating_sub(came_at);
                 shell.heard_at = shell.heard_at.max(now - dozed_ms);
-                self.edge.note_delay(shell.heard_at, waited_ms - dozed_ms);
+                self.edge.note_wait(shell.heard_at, waited_ms - dozed_ms);
                 shell.hurry.note_message(from, label.priority);
                 self.edge.handle_message(shell.heard_at, &mut shell.disk, from, message);
             }

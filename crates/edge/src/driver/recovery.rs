@@ -112,6 +112,7 @@ impl Shell {
         self.disk.commit(Term::Lasting)?;
         let (mut edge, keyring) = (edge?, self.identity.keyring.clone());
         edge.set_process(self.process);
+        self.author.iter().for_each(|author| edge.resume_author(author));
         edge.check_endorsements_with(move |it| keyring.is_endorsed(&it.subject, &it.proof));
         if let Some(rules) = &self.rules_file.rules {
             edge.recall_rules(rules, now, &mut self.disk);

@@ -86,6 +86,10 @@ impl Service {
 }
 
 pub(super) fn parse_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Failure> {
+    // To keep track of the path would double the time, so only a body that fails is read that way.
+    if let Ok(value) = serde_json::from_slice(bytes) {
+        return Ok(value);
+    }
     let invalid = |error: String| Failure::invalid(format!("the body is not valid: {error}"));
     let mut json = serde_json::Deserializer::from_slice(bytes);
     let value = serde_path_to_error::deserialize(&mut json).map_err(|e| invalid(e.to_string()))?;

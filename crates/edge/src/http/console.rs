@@ -17,9 +17,10 @@ use driftwood_protocol::Caller;
 use super::{Service, Shared, auth::is_operator, explain::hidden_input};
 use crate::api::Whoami;
 
-/// Nothing but these files may run, and they may talk to nothing but this edge.
-const POLICY: &str =
-    "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+/// Nothing but these files may run, and they may call nothing but this edge. They load other
+/// edges' logos, to tell which of those answer.
+const POLICY: &str = "default-src 'self'; img-src 'self' https:; base-uri 'none'; \
+                      form-action 'none'; frame-ancestors 'none'";
 
 macro_rules! files {
     ($($media:literal: $($name:literal)*;)*) => {
@@ -33,8 +34,8 @@ pub(super) fn routes() -> Router<Arc<Service>> {
         "text/css; charset=utf-8": "console.css";
         "image/svg+xml": "logo.svg";
         "text/javascript; charset=utf-8": "api.js" "cluster.js" "data.js" "dataflow.js" "dom.js"
-            "format.js" "frame.js" "layout.js" "main.js" "poll.js" "session.js" "trends.js"
-            "viewport.js" "why.js" "vendor/dagre.js" "vendor/preact.js";
+            "format.js" "frame.js" "layout.js" "main.js" "others.js" "poll.js" "session.js"
+            "slice.js" "trends.js" "viewport.js" "why.js" "vendor/dagre.js" "vendor/preact.js";
         "text/plain; charset=utf-8": "vendor/dagre.LICENSE.txt" "vendor/preact.LICENSE.txt";
     };
     let entrance = get(async || Redirect::temporary("console/"));

@@ -1,7 +1,7 @@
 //! Routes that show how views are derived.
 
 use axum::{Extension, Json, body::Body, extract::State};
-use driftwood_flow::{App, Export, Outline, RelationId};
+use driftwood_flow::{App, Outline, RelationId};
 use driftwood_protocol::{Caller, Refusal};
 
 use super::{
@@ -73,6 +73,10 @@ pub(super) fn hidden_input(app: &App, role: &str, view: RelationId) -> Option<Re
         .find(|&input| !app[input].is_local() && !app.may_read(role, input))
 }
 
+fn is_held_by_edges(app: &App, id: RelationId) -> bool {
+    app[id].is_live() && !app[id].is_local() && !app.reads_local_table(id)
+}
+
 /// The dataflow graph, with what has passed through it
 ///
 /// Needs the role `operator`.
@@ -90,8 +94,7 @@ pub(super) async fn graph(
         let outline = Outline::of(app, app.relations().map(|(id, _)| id));
         let mut graph = Graph::new(app, &outline);
         for (shown, node) in graph.nodes.iter_mut().zip(&outline.nodes) {
-            // No edge holds the rows or the totals of such a tally.
-            if node.relation.is_some_and(|id| app[id].export == Export::Only) {
+            if node.relation.is_some_and(|id| !is_held_by_edges(app, id)) {
                 continue;
             }
             shown.rows = node

@@ -188,6 +188,7 @@ impl Service {
             caught_up: !core.catching_up && !core.is_behind && seal_trouble.is_none(),
             waits_for: seats(&core.waits_for),
             advice: advice.or(seal_trouble),
+            not_current: core.staleness.map(|it| it.to_string()),
             disk_error: disk_failure.map(|failure| failure.detail.message),
             linked: links(true),
             silent: links(false),

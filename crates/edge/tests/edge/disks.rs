@@ -82,6 +82,23 @@ fn write_large(client: &Client, ids: std::ops::Range<i64>) -> Reply {
 }
 
 #[test]
+fn stamps_from_before_and_after_a_failed_commit_all_count() {
+    let mut cluster = Cluster::make(KINDS, 1);
+    cluster.start_with(&ServeOptions { max_data_mb: Some(2), ..cluster.options(0) });
+    let client = cluster.operator(0);
+    let prepare = |id: i64| {
+        let ops = [insert("notes", json!({"shelf": "a", "id": id, "body": "AAAA"}))];
+        client.post("/v1/write/prepare", json!({"ops": ops})).ok()
+    };
+    let mut stamps = vec![prepare(0), prepare(1)];
+    write_large(&client, 100..150).fails(507, "disk_full");
+    eventually("the disk takes writes", || client.get("/ready").status == 200);
+    stamps.push(prepare(2));
+    stamps.into_iter().for_each(|stamp| _ = client.post("/v1/write/commit", stamp).ok());
+    assert_eq!(client.get("/v1/relations/notes?limit=1").ok()["total"], 3);
+}
+
+#[test]
 fn a_full_disk_fails_writes_and_keeps_the_data_and_the_reads() {
     let mut cluster = Cluster::make(KINDS, 1);
     let small = ServeOptions { max_data_mb: Some(2), ..cluster.options(0) };

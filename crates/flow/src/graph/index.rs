@@ -61,6 +61,18 @@ impl<K: Hash + Eq + Clone, T: Ord + Clone> Index<K, T> {
         one.into_iter().chain(many.into_iter().flatten())
     }
 
+    /// Brings the last member of each of `keys` into the cache, with all that leads to it. See [`DenseMap::read_ahead`].
+    pub fn read_ahead<'a>(
+        &'a self,
+        keys: impl Iterator<Item = &'a K>,
+        touch: impl Fn(&T) -> usize,
+    ) {
+        self.0.read_ahead(keys, |(_, group)| match group {
+            Group::One(member) => touch(member),
+            Group::Many(bag, _) => bag.0.last().map_or(0, |(member, _)| touch(member)),
+        });
+    }
+
     /// How many members `key` has.
     pub fn count(&self, key: &K) -> u64 {
         match self.0.get(key) {

@@ -79,6 +79,9 @@ pub(crate) trait Tuple: Clone + Ord + Send + Sync + 'static {
     /// `row`, as derived from this tuple and `other` together.
     fn derive_with(&self, other: &Self, row: Row) -> Self;
 
+    /// A number that cannot be had without reading the memory that it points to.
+    fn touch(&self) -> usize;
+
     /// About how much memory a copy takes. Text and bytes are shared, and not counted.
     fn weight_bytes(&self) -> u64;
 }
@@ -172,6 +175,10 @@ impl Tuple for Row {
 
     fn derive_with(&self, _: &Self, row: Row) -> Self {
         row
+    }
+
+    fn touch(&self) -> usize {
+        self.len()
     }
 
     fn weight_bytes(&self) -> u64 {

@@ -64,10 +64,9 @@ pub(crate) fn push_changes(
     relation: &Relation,
     batch: &mut Batch<Row>,
 ) {
-    let Some(changed) = transition.before.or(transition.after) else { return };
     let row_of = |incarnation| relation.row_of(incarnation);
     let (before, after) = (transition.before.map(row_of), transition.after.map(row_of));
-    let rivals = || transition.table.rivals(transition.presence, changed.row());
+    let rivals = || transition.rivals();
     if !relation.picks_one() {
         let alone = |row: &Row| rivals().all(|(_, rival)| row_of(rival) != *row);
         return batch.replace(before.filter(alone), after.filter(alone));

@@ -14,6 +14,9 @@ use crate::{
     graph::{Batch, Index, Sign, Tuple},
 };
 
+/// A change mostly waits for memory, so that of so many is read at once.
+const AHEAD_CHANGES: usize = 64;
+
 pub(crate) struct Join<T> {
     sides: [Side<T>; 2],
     /// Null equals null then, and a pair gives its row once.
@@ -81,7 +84,14 @@ impl<T: Tuple> Join<T> {
             of(0).chain(of(1))
         };
         let mut keeps_up = !self.is_suspended;
-        for (side, tuple, sign) in changes() {
+        let (mut ahead, mut keys) = (changes(), Vec::new());
+        let reads_ahead = inputs[0].len() + inputs[1].len() >= AHEAD_CHANGES;
+        for (place, (side, tuple, sign)) in changes().enumerate() {
+            if reads_ahead && place.is_multiple_of(AHEAD_CHANGES) {
+                let next = ahead.by_ref().take(AHEAD_CHANGES);
+                keys.splice(.., next.filter_map(|(side, tuple, _)| self.key_of(side, tuple)));
+                self.sides.iter().for_each(|side| side.tuples.read_ahead(keys.iter(), T::touch));
+            }
             let Some(key) = self.index(side, tuple, sign) else { continue };
             self.bytes = self.bytes.filter(|_| self.pairs <= room.pairs);
             if let Some(bytes) = self.bytes {
@@ -110,14 +120,19 @@ impl<T: Tuple> Join<T> {
         true
     }
 
+    /// `None` if the tuple can match nothing.
+    fn key_of(&self, side: usize, tuple: &T) -> Option<Key> {
+        match self.is_intersection {
+            true => Some(Key::new(tuple.row().iter().cloned())),
+            false => Some(Expr::eval_key(&self.sides[side].key, tuple.row()))
+                .filter(|key| !key.contains(&Value::Null)),
+        }
+    }
+
     /// Counts a change, and returns the tuple's key if it came or went by it and can match.
     fn index(&mut self, side: usize, tuple: &T, sign: Sign) -> Option<Key> {
+        let key = self.key_of(side, tuple)?;
         let own = &mut self.sides[side];
-        let key = match self.is_intersection {
-            true => Key::new(tuple.row().iter().cloned()),
-            false => Some(Expr::eval_key(&own.key, tuple.row()))
-                .filter(|key| !key.contains(&Value::Null))?,
-        };
         own.tuples.apply(&key, tuple, sign).then_some(())?;
         own.len = sign.applied_to(own.len);
         own.bytes = sign.applied_by(tuple.weight_bytes(), own.bytes);

@@ -4,6 +4,9 @@ use std::fmt;
 
 use crate::{Aggregate, App, Expr, Plan, RelationId, SortKey};
 
+/// The name of a constant `TRUE` from the right side of a left join, by which absence is tested.
+pub(crate) const MATCHED: &str = "{matched}";
+
 impl Plan {
     /// The plan as a tree, with the names that `app` gives to relations and columns.
     pub fn explain(&self, app: &App) -> String {
@@ -62,12 +65,20 @@ impl Plan {
                 let on = on.iter().map(pair).collect::<Vec<_>>().join(", ");
                 let rest = condition.as_ref().map(|c| format!(" where [{}]", c.show(&names)));
                 let kind = if matches!(self, Self::Join { .. }) { "Join" } else { "LeftJoin" };
+                if matches!(self, Self::LeftJoin { .. }) {
+                    let right = names.iter_mut().skip(inputs[0].names.len());
+                    right.filter(|name| *name == "{true}").for_each(|name| *name = MATCHED.into());
+                }
                 format!("{kind} [{on}]{}", rest.unwrap_or_default())
             }
             Self::Top { order, limit, .. } => {
                 format!("Top {limit} by [{}]", SortKey::show_list(order, &names))
             }
-            Self::Union { .. } => return ("Union".into(), inputs[0].names.clone()),
+            Self::Union { .. } => {
+                let pairs = inputs[0].names.iter().zip(&inputs[1].names);
+                let named = pairs.map(|(left, right)| if left == "{NULL}" { right } else { left });
+                return ("Union".into(), named.cloned().collect());
+            }
             Self::Intersect { .. } => return ("Intersect".into(), inputs[0].names.clone()),
             Self::Fold { group, aggregates, .. } => {
                 let results: Vec<_> = aggregates.iter().map(|a| a.show(&names)).collect();

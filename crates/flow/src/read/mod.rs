@@ -3,6 +3,7 @@
 mod bookmark;
 mod census;
 mod changes;
+mod parts;
 mod product;
 mod rows;
 mod sorted;
@@ -11,6 +12,7 @@ mod watches;
 pub use bookmark::Bookmark;
 pub(crate) use census::{Census, hash_row};
 pub use changes::{Changes, Step};
+pub(crate) use parts::{Counts, Parts};
 pub use rows::Rows;
 pub(crate) use sorted::Sorted;
 pub(crate) use watches::{Form, Watches};

@@ -5,7 +5,6 @@ use driftwood_lattice::Lattice;
 use super::State;
 use crate::{
     Edit, EditError, Key, Relation, RelationId, Row, Value,
-    app::digest,
     inputs::{check_key, check_row, check_update},
 };
 
@@ -29,11 +28,14 @@ impl RowWrite {
     pub const CLOCK_MS_MAX: u64 = 253_402_300_800_000;
 
     /// The write that carries out `edit` on a row that is `known` so, at `clock_ms`. `None` if it changes nothing.
+    ///
+    /// `inserter` names the writer, as for [`State::insert`].
     pub fn of_edit(
         table: &Relation,
         edit: &Edit,
         known: &State,
         clock_ms: u64,
+        inserter: u32,
     ) -> Result<Option<Self>, EditError> {
         let (key, clock) = (edit.key(table)?, clock_ms.min(Self::CLOCK_MS_MAX));
         let ids = table.heading.columns();
@@ -41,7 +43,7 @@ impl RowWrite {
             Edit::Insert { row, .. } => {
                 check_row(table, row)?;
                 let values = ids.iter().copied().zip(row[table.key_len..].iter().cloned());
-                Some(known.insert(clock, digest(row) as u32, values))
+                Some(known.insert(clock, inserter, values))
             }
             Edit::Update { columns, .. } => {
                 let checked = |(place, value): &(usize, Value)| {
@@ -86,7 +88,7 @@ impl RowWrite {
     /// Checks a write from elsewhere against `table`, which must have all the columns of every file.
     pub fn check(&self, table: &Relation) -> Result<(), EditError> {
         check_key(table, &self.key)?;
-        for (id, value) in self.state.values() {
+        for (id, value) in self.state.held_values() {
             let unknown = || EditError::OtherDefinition { table: table.name.clone() };
             check_update(
                 table,

@@ -19,7 +19,7 @@ use crate::{
     graph::{Excess, Purpose, SharedRoom, Sign},
     inputs::tallies::Tallies,
     read::{Form, Watches},
-    view::{maintained::Maintained, publication::Publication},
+    view::{cut::Cut, maintained::Maintained, publication::Publication},
 };
 
 /// Slices that nobody watches stay open, for their next pages, up to this weight for each view.
@@ -85,7 +85,7 @@ impl SliceWatch {
 impl SlicedView {
     /// Its publication must be loaded before a slice is opened.
     pub fn new(app: &App, view: RelationId, purpose: Purpose, tallies: &mut Tallies) -> Self {
-        let publication = Publication::empty(app, view, purpose, tallies);
+        let publication = Publication::empty(app, view, Cut::of(app, view), purpose, tallies);
         let days = app.follows_calendar(view).then(Days::default);
         Self { publication, view, rows: Vec::new(), open: BTreeMap::new(), days, uses: 0 }
     }

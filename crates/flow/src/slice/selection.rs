@@ -140,7 +140,8 @@ fn check_above_cut(plan: &Plan, app: &App) -> Result<(), Unsliceable> {
             if !condition.subqueries().is_empty() {
                 (
                     "slices a tally by a subquery",
-                    "select from a table that has the keys, slice that, and LEFT JOIN the tally",
+                    "slice a table that has its whole keys and LEFT JOIN the tally, or compare its key \
+                     with a claim, or keep its rows in a table WITH (writers = 'devices')",
                 )
             } else if condition.conjuncts().iter().all(|it| !it.reads_claims() || is_on_key(it)) {
                 return Branch::all_of(condition).map(drop);

@@ -25,10 +25,6 @@ pub(super) fn claim(expr: &ast::Expr) -> Outcome<Option<Expr>> {
             "a claim must be read as text",
             "end with ->>'name', or for a list write column = ANY(auth.jwt()->'name')",
         )),
-        "auth.parameter" => Err(Fault::new(
-            "a view takes no parameters",
-            "put the value in the token as a claim, or pass it as $1 to a one-off query of the view",
-        )),
         _ => Err(Fault::unsupported(format!("`{expr}`"), CLAIM_HELP)),
     }
 }
@@ -72,6 +68,10 @@ impl Access {
             return Ok(None);
         }
         check_call(call)?;
+        if function == "auth.parameter" {
+            let help = "pass the value as $1 to a one-off query of the view, or put it in the token as a claim";
+            return Err(Fault::new("a view takes no parameters", help));
+        }
         if !arguments(call)?.list.is_empty() {
             return Err(Fault::unsupported(format!("`{call}`"), CLAIM_HELP));
         }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::{Fault, SqlError, locate, misread};
-use crate::{App, Definition, Grant, Right, TallyKind};
+use crate::{App, Grant, Right, TallyKind};
 
 const JOIN_TABLES: &str = "join only tables, and have a server keep them up to date";
 
@@ -111,16 +111,15 @@ impl App {
         }
         let old = old.filter(|old| old.may_read(role, view) && old.has_edition(self.edition(view)));
         // A variable that the role could read was not given away.
-        let gave = |id| old.is_some_and(|old| !old.may_read(role, id));
+        let sent = |old: &Self, id| old.unmatched(view).iter().any(|it| it.0 == id);
+        let gave = |id| old.is_some_and(|old| sent(old, id) && !old.may_read(role, id));
         let is_hidden = |&(id, _): &_| !self.may_read(role, id) && !gave(id);
         let hidden = self.unmatched(view).into_iter().filter(is_hidden);
         let (name, hidden) = (&self[view].name, Vec::from_iter(hidden.map(|(_, name)| name)));
         if hidden.is_empty() {
             return Ok(());
         }
-        let is_later =
-            matches!(&self[view].definition, Definition::View(it) if it.has_top_or_left_join());
-        let (work, instead) = match (is_later, self.reads_claims(view)) {
+        let (work, instead) = match (self.has_later_sql(view), self.reads_claims(view)) {
             (true, _) => (
                 "applies the LIMIT, or finds what has no match,",
                 "have a server read the view, and write its rows to a table",

@@ -17,9 +17,16 @@ pub enum Change {
     /// The columns of this table stand in another order.
     ReorderColumns(String),
     /// A `view` gives other rows or columns. If it `is_sent_anew`, its holders need other ones too.
+    /// If it only `needs_counts`, they keep their rows, and are sent more of its tallies.
     /// It `is_final` if the earlier file could not follow the new one. An `unheld_column` is one that
     /// a new game cannot fill from what devices hold now.
-    ChangeView { view: String, is_sent_anew: bool, is_final: bool, unheld_column: Option<String> },
+    ChangeView {
+        view: String,
+        is_sent_anew: bool,
+        needs_counts: bool,
+        is_final: bool,
+        unheld_column: Option<String>,
+    },
     /// The view of this name goes.
     DropView(String),
     /// A `role` gains a `right`, or has it with other limits than `before`.
@@ -88,11 +95,18 @@ fn of_relation(old: &App, new: &App, id: RelationId) -> Vec<Change> {
         Some(_) if new.reads_alike(old, id) => Vec::new(),
         Some(_) if now.is_view() => {
             let is_sent_anew = !new.keeps_state_of(old, id);
+            let needs_counts = !is_sent_anew && !new.sends_alike(old, id);
             let is_final = super::check_view(now, &old[id]).is_err();
             let is_held = old.is_for_devices(id) && !new.only_adds_columns(old, id);
             let unheld = now.column_lacking_in(&old[id]).filter(|_| is_held);
             let unheld_column = unheld.map(|column| column.name.clone());
-            vec![Change::ChangeView { view: name, is_sent_anew, is_final, unheld_column }]
+            vec![Change::ChangeView {
+                view: name,
+                is_sent_anew,
+                needs_counts,
+                is_final,
+                unheld_column,
+            }]
         }
         Some(was) if was.columns.len() == now.columns.len() => vec![Change::ReorderColumns(name)],
         Some(was) => (now.columns.iter().filter(|column| was.column(&column.name).is_none()))
@@ -132,6 +146,9 @@ impl Change {
                 "rows show its default until it is written; none is rewritten"
             }
             Self::ReorderColumns(_) | Self::ChangeView { is_sent_anew: true, .. } => ANEW,
+            Self::ChangeView { needs_counts: true, .. } => {
+                "devices that hold it keep their rows, and fetch its counts again"
+            }
             Self::ChangeView { .. } => "devices work it out from what they hold, and fetch nothing",
             Self::Grant { right: Right::Write(now), before: Some(was), .. }
                 if now.amount < was.amount || now.keys < was.keys =>

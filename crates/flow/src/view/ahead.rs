@@ -11,7 +11,7 @@ use crate::{Derivation, Value};
 const AHEAD: usize = 64;
 
 /// The same items, each group of which has first been shown to `touch`.
-pub(super) fn read_ahead<T>(
+pub fn read_ahead<T>(
     mut items: impl Iterator<Item = T>,
     touch: impl Fn(&T) -> usize,
 ) -> impl Iterator<Item = T> {
@@ -23,12 +23,14 @@ pub(super) fn read_ahead<T>(
     groups.flatten()
 }
 
-/// Reads the support, the row, and the start of each value that lies elsewhere.
-pub(super) fn touch_all(derivation: &Derivation) -> usize {
-    let length = |value: &Value| match value {
-        Value::Text(text) => text.len(),
-        Value::Bytes(bytes) => bytes.len(),
-        _ => 0,
-    };
-    derivation.row.iter().fold(derivation.support.touch(), |all, value| all ^ length(value))
+impl Derivation {
+    /// Reads the support, the row, and the start of each value that lies elsewhere.
+    pub fn touch_all(&self) -> usize {
+        let length = |value: &Value| match value {
+            Value::Text(text) => text.len(),
+            Value::Bytes(bytes) => bytes.len(),
+            _ => 0,
+        };
+        self.row.iter().fold(self.support.touch(), |all, value| all ^ length(value))
+    }
 }

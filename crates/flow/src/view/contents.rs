@@ -24,6 +24,9 @@ pub enum Content {
     FilteredTally(RelationId, String),
     /// A tally's exact values under the keys that come first, which this describes.
     Leaders(RelationId, String),
+    /// At an edge where a game of `c662031f` has asked for the view: every key in place of the leaders,
+    /// and exact counts where they are multiplied before their test.
+    MoreForOldGames,
 }
 
 impl App {
@@ -48,7 +51,8 @@ impl App {
                 (None, None) => Content::WholeTally(tally),
             }
         });
-        rows.chain(levels).chain(tallies).collect()
+        let more = Cut::wide(self, relation).map(|_| Content::MoreForOldGames);
+        rows.chain(levels).chain(tallies).chain(more).collect()
     }
 
     fn rows_of(&self, carrier: &Arc<Plan>) -> Content {

@@ -96,6 +96,20 @@ impl Cut {
         cut
     }
 
+    /// The cut that a game of `c662031f` takes for granted, if that can read the view and has more in it.
+    /// Such a game would apply a changed view to what it holds, and not wait for the rest.
+    pub fn wide(app: &App, relation: RelationId) -> Option<Self> {
+        let mut cut = Self::of(app, relation);
+        let mut is_wider = !std::mem::take(&mut cut.rankings).is_empty();
+        for lookup in &mut cut.lookups {
+            let has_factor = |limits: &mut Vec<Limit>| limits.iter().any(|it| it.factor.is_some());
+            is_wider |= lookup.limits.take_if(has_factor).is_some();
+        }
+        let is_later = app.has_later_sql(relation)
+            || app.variables_of(relation).into_iter().any(|id| app.compound_of(id).is_some());
+        (is_wider && !is_later).then_some(cut)
+    }
+
     pub fn reads_tally(&self, tally: RelationId) -> bool {
         self.whole_tallies.contains_key(&tally)
             || self.lookups.iter().any(|lookup| lookup.tally == tally)

@@ -31,9 +31,13 @@ impl Support {
     pub fn iter(&self) -> impl Iterator<Item = Dot> + Clone + '_ {
         let (mut bytes, mut dot) = (&*self.0, Dot { actor: Actor(0), seq: 0 });
         std::iter::from_fn(move || {
-            match postcard::take_from_bytes::<u64>(bytes).ok()? {
-                (0, rest) => (dot, bytes) = postcard::take_from_bytes(rest).ok()?,
-                (distance, rest) => (dot.seq, bytes) = (dot.seq + distance, rest),
+            match take_varint(&mut bytes)? {
+                0 => {
+                    let (actor, rest) = bytes.split_first_chunk()?;
+                    (dot.actor, bytes) = (Actor(u64::from_le_bytes(*actor)), rest);
+                    dot.seq = take_varint(&mut bytes)?;
+                }
+                distance => dot.seq += distance,
             }
             Some(dot)
         })
@@ -41,7 +45,9 @@ impl Support {
 
     /// The dots, as a list.
     pub fn dots(&self) -> SmallVec<[Dot; 16]> {
-        self.iter().collect()
+        let mut dots = SmallVec::new();
+        self.iter().for_each(|dot| dots.push(dot));
+        dots
     }
 
     /// A number that cannot be had without reading the memory of the dots. See `ahead.rs`.
@@ -52,18 +58,45 @@ impl Support {
 
 impl FromIterator<Dot> for Support {
     fn from_iter<I: IntoIterator<Item = Dot>>(dots: I) -> Self {
-        let mut dots: SmallVec<[Dot; 16]> = dots.into_iter().collect();
-        dots.sort_unstable();
-        dots.dedup();
-        let (mut bytes, mut room) = (SmallVec::<[u8; 128]>::new(), [0; 32]);
-        for (place, dot) in dots.iter().enumerate() {
-            let packed = match dots[..place].last().filter(|before| before.actor == dot.actor) {
-                Some(before) => postcard::to_slice(&(dot.seq - before.seq), &mut room),
-                None => postcard::to_slice(&(0_u64, dot), &mut room),
-            };
-            bytes.extend(packed.expect("a dot takes at most 19 bytes").iter().copied());
+        let mut sorted = SmallVec::<[Dot; 16]>::new();
+        dots.into_iter().for_each(|dot| sorted.push(dot));
+        sorted.sort_unstable();
+        let (mut bytes, mut before) = (SmallVec::new(), None::<Dot>);
+        for &dot in &sorted {
+            match before.replace(dot).filter(|before| before.actor == dot.actor) {
+                Some(before) if before == dot => {}
+                Some(before) => put_varint(&mut bytes, dot.seq - before.seq),
+                None => {
+                    bytes.push(0);
+                    bytes.extend_from_slice(&dot.actor.0.to_le_bytes());
+                    put_varint(&mut bytes, dot.seq);
+                }
+            }
         }
         Self(bytes.as_slice().into())
+    }
+}
+
+// Through postcard, these two were a tenth of an edge's start.
+#[inline]
+fn put_varint(bytes: &mut SmallVec<[u8; 128]>, mut number: u64) {
+    while number >= 0x80 {
+        bytes.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    bytes.push(number as u8);
+}
+
+#[inline]
+fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let (mut number, mut shift) = (0, 0);
+    loop {
+        let byte = *bytes.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+        shift += 7;
     }
 }
 
@@ -84,6 +117,10 @@ impl Tuple for Derivation {
 
     fn derive_with(&self, other: &Self, row: Row) -> Self {
         Self { row, support: self.support.iter().chain(other.support.iter()).collect() }
+    }
+
+    fn touch(&self) -> usize {
+        self.row.len() ^ self.support.touch()
     }
 
     fn weight_bytes(&self) -> u64 {

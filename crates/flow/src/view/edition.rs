@@ -43,6 +43,11 @@ impl App {
         self.get(edition.relation).is_some_and(|relation| relation.form == edition.form)
     }
 
+    /// Whether `relation` is a view with an operator that games of `c662031f` cannot read.
+    pub(crate) fn has_later_sql(&self, relation: RelationId) -> bool {
+        matches!(&self[relation].definition, Definition::View(it) if it.has_top_or_left_join())
+    }
+
     /// Whether it sends the same for `relation` as `other` does, which has that relation.
     ///
     /// An edition does not name the limits of a gate that stands on another or has a factor, nor whether only a maximum is sent. Rows and bounds are true
@@ -97,9 +102,7 @@ pub(crate) fn form(app: &App, relation: RelationId) -> u32 {
     let tallies = whole_tallies.into_keys().chain(others.iter().map(|lookup| lookup.tally));
     let form = digest(&(carriers, direct, BTreeSet::from_iter(tallies)));
     // A game that cannot read these operators must not take their state for that of its own view.
-    let is_later =
-        matches!(&app[relation].definition, Definition::View(it) if it.has_top_or_left_join());
-    (if is_later { digest(&(form, "top or left join")) } else { form }) as u32
+    (if app.has_later_sql(relation) { digest(&(form, "top or left join")) } else { form }) as u32
 }
 
 /// Gives `view` another edition if its holders are sent less of a tally than [`form`] says.

@@ -19,6 +19,7 @@ mod scanned;
 mod shape;
 mod state;
 
+pub use ahead::read_ahead;
 pub use basis::{Excerpt, Judge, Memberships, Preview, Previewed, Wanted};
 pub use bounds::Need;
 pub use contents::Content;

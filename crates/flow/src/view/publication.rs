@@ -70,11 +70,12 @@ impl Publication {
     pub fn new(
         app: &App,
         relation: RelationId,
+        cut: Cut,
         purpose: Purpose,
         catalog: &Catalog,
         tallies: &mut Tallies,
     ) -> Self {
-        let mut publication = Self::empty(app, relation, purpose, tallies);
+        let mut publication = Self::empty(app, relation, cut, purpose, tallies);
         if publication.slices.is_none() {
             publication.load(catalog, tallies);
         }
@@ -86,8 +87,13 @@ impl Publication {
     }
 
     /// One that has been given nothing. That of a sliced view can be [loaded in parts](Self::load_part).
-    pub fn empty(app: &App, relation: RelationId, purpose: Purpose, tallies: &mut Tallies) -> Self {
-        let cut = Cut::of(app, relation);
+    pub fn empty(
+        app: &App,
+        relation: RelationId,
+        cut: Cut,
+        purpose: Purpose,
+        tallies: &mut Tallies,
+    ) -> Self {
         let scanned = cut.columns_read(app).into_keys().chain(cut.whole_tallies.keys().copied());
         let unloaded =
             scanned.filter(|_| app.is_sliced(relation)).map(|id| (id, Key::new([]))).collect();
@@ -141,8 +147,7 @@ impl Publication {
         let derive = |incarnation| scan.derive(presence, incarnation);
         let (mut removed, mut added) = (before.map(derive), after.map(derive));
         if self.slices.is_some() {
-            let changed = before.or(after).filter(|_| scan.relation.picks_one());
-            match changed.and_then(|it| transition.table.rivals(presence, it.row()).last()) {
+            match scan.relation.picks_one().then(|| transition.rivals().last()).flatten() {
                 Some((winner, _)) if winner > presence => return,
                 Some((dot, runner_up)) => {
                     removed.get_or_insert_with(|| scan.derive(dot, runner_up));
@@ -151,8 +156,8 @@ impl Publication {
                 None => {}
             }
         }
-        if let (true, None, Some(born)) = (scan.relation.picks_one(), before, after) {
-            let rivals = transition.table.rivals(presence, born.row());
+        if let (true, None, Some(_)) = (scan.relation.picks_one(), before, after) {
+            let rivals = transition.rivals();
             let shadows =
                 self.slices.as_mut().map_or(&mut self.delta.shadows, |it| &mut it.shadows);
             shadows.extend(rivals.map(|(rival, _)| (rival.min(presence), rival.max(presence))));

@@ -10,10 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftwood_lattice::{ActorTable, Dot, DotProbe, DotSet, Lattice, Level, PackedDot};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{
-    ViewShape,
-    ahead::{read_ahead, touch_all},
-};
+use super::{ViewShape, ahead::read_ahead};
 use crate::{App, Derivation, Key, RelationId, Row, graph::Sign};
 
 /// The state of one view, or a delta of it.
@@ -128,7 +125,7 @@ impl ViewState {
         };
         let mut changed = false;
         for (place, derivations) in other.carriers.iter().enumerate() {
-            let arrivals = read_ahead(derivations.iter(), |new| touch_all(new));
+            let arrivals = read_ahead(derivations.iter(), |new| new.touch_all());
             for derivation in arrivals.filter(|new| new.support.iter().all(is_alive)) {
                 self.carriers.resize_with(self.carriers.len().max(place + 1), BTreeSet::new);
                 if self.carriers[place].insert(derivation.clone()) {
@@ -173,7 +170,8 @@ fn drop_dead(
             let dies = |derivation: &Derivation| derivation.support.iter().any(is_dead);
             let mut fates = Vec::from_iter(all.map(dies)).into_iter();
             let died = derivations.extract_if(.., |_| fates.next() == Some(true));
-            read_ahead(died, touch_all).for_each(|derivation| dropped(place, &derivation));
+            read_ahead(died, Derivation::touch_all)
+                .for_each(|derivation| dropped(place, &derivation));
         }
         shadows.retain(|&(loser, winner)| !is_dead(loser) && !is_dead(winner));
     }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use super::{Trail, search::Wanted};
-use crate::{App, Expr, Key, Plan, RelationId, Row, Value, joins::scanned_names};
+use crate::{App, Expr, Key, Plan, RelationId, Row, Value, joins::scanned_names, plan::MATCHED};
 
 /// How many of a group's members are shown, and how many rows that nearly are members.
 const MEMBERS_SHOWN: usize = 3;
@@ -177,7 +177,12 @@ impl Fact<'_> {
 
 /// Such as "count < cap is false: 100 < 100".
 fn test_text(condition: &Expr, row: &Row, names: Vec<String>) -> String {
-    let text = format!("{} is {}", condition.show(&names), condition.eval(row));
+    let shown = condition.show(&names);
+    if shown.strip_suffix(" IS NULL") == Some(MATCHED) {
+        let found = if condition.holds(row) { "none" } else { "one" };
+        return format!("it must have no match, and has {found}");
+    }
+    let text = format!("{shown} is {}", condition.eval(row));
     let values: Vec<_> = row.iter().map(brief).collect();
     match condition.as_column() {
         Some(_) => text,

@@ -131,11 +131,16 @@ fn a_slice_has_only_the_leaders_of_its_own_group() {
 /// A game that cannot read a `LIMIT` keeps its own definition, and an old one asks for a maximum as it always has.
 #[test]
 fn a_limit_has_an_edition_of_its_own_and_a_maximum_keeps_that_of_any_fold() {
-    let [all, top, sum, max] =
-        ["* FROM best", "* FROM best LIMIT 1", "SUM(score) FROM best", "MAX(score) FROM best"]
-            .map(|query| with_view(&format!("SELECT {query}")));
+    let [all, top, sum, max] = [
+        "* FROM best",
+        "* FROM best LIMIT 1",
+        "SUM(score) AS n FROM best",
+        "MAX(score) AS n FROM best",
+    ]
+    .map(|query| with_view(&format!("SELECT {query}")));
     let view = all.find("v").unwrap();
     assert_ne!(all.edition(view), top.edition(view));
     assert_eq!(sum.edition(view), max.edition(view));
     assert!(!sum.sends_alike(&max, view));
+    assert!(sum.changes_from(&max).unwrap()[0].effect().contains("fetch its counts again"));
 }

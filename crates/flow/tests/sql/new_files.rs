@@ -92,8 +92,7 @@ fn a_view_that_is_sent_otherwise_in_the_same_edition_is_published_afresh() {
 }
 
 #[test]
-#[should_panic(expected = "it needs WITH UNMATCHED ROWS")]
-fn known_issue_a_tally_that_was_only_looked_up_counts_as_given_away() {
+fn a_tally_that_was_only_looked_up_was_not_given_away() {
     let joined =
         format!("SELECT t.id, k.m FROM ({TWO_LOOKUPS}) t LEFT JOIN clicked k ON k.id = t.n + t.m");
     let (old, new) = (app(TWO_LOOKUPS, ""), app(&joined, ""));

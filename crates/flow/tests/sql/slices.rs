@@ -72,9 +72,10 @@ fn a_form_that_cannot_be_sliced_says_what_to_write() {
         ),
         (
             "SELECT id FROM campaigns WHERE games = auth.parameter('x')",
-            "not supported",
-            "auth.uid()",
+            "no parameters",
+            "one-off query",
         ),
+        ("SELECT id FROM campaigns WHERE games = auth.uid('x')", "not supported", "auth.uid()"),
         ("SELECT id FROM campaigns WHERE games = ANY($game)", "kind of ANY", "ANY(auth.jwt()->'"),
         (
             "SELECT id FROM campaigns WHERE cap = 1 OR id NOT IN (SELECT campaign FROM targets WHERE game = $game)",

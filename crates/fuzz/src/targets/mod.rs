@@ -139,6 +139,13 @@ mod tests {
         assert_ne!(driftwood_protocol::STORAGE_VERSION, 10);
     }
 
+    /// And these those of `cd8b256e`.
+    #[test]
+    fn disks_of_storage_version_11_work_and_are_then_closed_to_that_version() {
+        migrate_and_run(11);
+        assert_ne!(driftwood_protocol::STORAGE_VERSION, 11);
+    }
+
     #[test]
     fn a_flipped_bit_in_a_version_without_a_copy_does_not_change_the_migration() {
         for version in 3..=5 {

@@ -163,7 +163,7 @@ impl Clients {
             let updates = pool[self.rng.random_range(..pool.len())].clone();
             let home = self.draw_edge();
             let edge = if self.rng.random_bool(ROAM) { self.draw_edge() } else { home };
-            if cluster.is_up(edge) {
+            if cluster.admits(edge) {
                 self.impression_count += size as u64;
                 self.upload("phone", updates, home, edge, cluster);
             }
@@ -179,7 +179,7 @@ impl Clients {
         for _ in 0..due(load.syncs_per_s.min(5)) {
             let (edge, campaign) =
                 (self.draw_edge(), self.campaign_shares.len() + self.probe_count);
-            if cluster.is_up(edge) {
+            if cluster.admits(edge) {
                 probes.follow(Probe::Total(self.impressions, key(campaign)), edge, now);
                 self.probe_count += 1;
                 self.impression_count += 1;

@@ -16,8 +16,8 @@ use serde::Serialize;
 
 use self::{
     clients::{Clients, Load},
-    cluster::{Cluster, Meter, STEP_MS},
-    probes::Probes,
+    cluster::{Cluster, Meter, STEP_MS, Slowness},
+    probes::{Owed, Probes},
 };
 
 /// Long enough for a phase's first totals to have reached every edge.
@@ -26,6 +26,8 @@ const WARM_UP_MS: Millis = 4000;
 const STORM_WARM_UP_MS: Millis = 8000;
 /// Long enough for each side of a split to have found its contacts, and to have come to rest.
 const SETTLE_MS: Millis = 15_000;
+/// Between looks at which edges are current.
+const SAMPLE_MS: Millis = 100;
 /// The promise.
 const AGREE_MAX_MS: Millis = 60_000;
 /// A device's check waits for so many roll calls. Starved edges are given this long for them.
@@ -72,6 +74,26 @@ pub struct Options {
     #[arg(long, value_name = "MS", conflicts_with = "steady")]
     starved: Option<NonZeroU64>,
 
+    /// Plays only the peak, before and while so many edges are slow. Lags and "current" are then of the others.
+    #[arg(long, value_name = "N", conflicts_with_all = ["steady", "starved"])]
+    slow: Option<usize>,
+
+    /// How many milliseconds of work a slow edge can do in a second.
+    #[arg(long, value_name = "MS", default_value = "1000", requires = "slow")]
+    slow_work: NonZeroU64,
+
+    /// Each turn of a slow edge takes up to so much longer, as when its host runs something else.
+    #[arg(long, value_name = "MS", default_value_t = 0, requires = "slow")]
+    slow_stall: Millis,
+
+    /// Between any two edges. It is rounded down to a multiple of 40.
+    #[arg(long, value_name = "MS", default_value_t = 2 * STEP_MS, value_parser = clap::value_parser!(u64).range(2 * STEP_MS..=2000))]
+    round_trip: Millis,
+
+    /// Has edges report in waves however few totals they have, as in a storm.
+    #[arg(long, conflicts_with = "no_waves")]
+    waves: bool,
+
     /// Seeds every draw.
     #[arg(long, value_name = "S", default_value_t = 1)]
     seed: u64,
@@ -108,32 +130,40 @@ struct Phase {
     edit_lag_max_ms: Option<Millis>,
     /// The probes that some edge on their side lacked 15 s after the phase. The lags leave them out.
     overdue: usize,
+    /// The share of the time in which an edge was current.
+    current_share: f64,
+    /// The shares in which it was not, by the reason.
+    stale_shares: BTreeMap<&'static str, f64>,
 }
 
 struct Run {
     cluster: Cluster,
     clients: Clients,
     probes: Probes,
+    /// Only if no edge is ever silent, and so excused.
+    owed: Option<Owed>,
 }
 
 /// Plays each phase and prints the report. Fails unless the edges end up exact.
 pub fn run(options: &Options) -> anyhow::Result<()> {
     let mut tuning = Tuning { fan_out: options.fan_out, ..Tuning::default() };
-    if options.no_waves {
-        tuning.busy_totals = usize::MAX;
+    if options.no_waves || options.waves {
+        tuning.busy_totals = if options.waves { 0 } else { usize::MAX };
     }
-    let cluster = Cluster::start(options.edges, tuning, options.seed)?;
-    let pool_size = if options.starved.is_some() { 50 } else { 2000 };
+    let mut cluster = Cluster::start(options.edges, tuning, options.seed)?;
+    cluster.delay_steps = usize::try_from(options.round_trip / (2 * STEP_MS) - 1)?;
+    let pool_size = if options.starved.is_some() || options.slow.is_some() { 50 } else { 2000 };
     let clients = Clients::new(&cluster, options.campaigns, pool_size, options.seed)?;
-    let mut run = Run { cluster, clients, probes: Probes::default() };
+    let mut run = Run { cluster, clients, probes: Probes::default(), owed: None };
     let (mut report, phase_ms) = (Report::default(), 1000 * options.seconds);
 
     run.agree()?;
     run.clients.write_history(options.rows, &mut run.cluster);
     run.agree()?;
-    match options.starved {
-        Some(work_ms) => run.starve(work_ms.get(), options.scale, phase_ms, &mut report)?,
-        None => run.play_all(options, phase_ms, &mut report)?,
+    match (options.starved, options.slow) {
+        (Some(work_ms), _) => run.starve(work_ms.get(), options.scale, phase_ms, &mut report)?,
+        (_, Some(count)) => run.slow_some(count, options, phase_ms, &mut report)?,
+        _ => run.play_all(options, phase_ms, &mut report)?,
     }
 
     println!("{} edges, fan-out {}\n\n{report}", options.edges, options.fan_out);
@@ -166,6 +196,24 @@ impl Run {
                 report.agree_s.insert(name, self.split(sides, peak, phase_ms)? as f64 / 1000.0);
             }
         }
+        Ok(())
+    }
+
+    fn slow_some(
+        &mut self,
+        count: usize,
+        options: &Options,
+        phase_ms: Millis,
+        report: &mut Report,
+    ) -> anyhow::Result<()> {
+        let load = Load::PEAK.times(options.scale);
+        self.owed = Some(Owed::default());
+        self.play(load, WARM_UP_MS)?;
+        report.phases.insert("calm", self.measure(load, phase_ms)?);
+        let (work_ms_per_s, stall_ms) = (options.slow_work.get(), options.slow_stall);
+        self.cluster.slow_down(count, Slowness { work_ms_per_s, stall_ms });
+        report.phases.insert("slow_at_first", self.measure(load, phase_ms)?);
+        report.phases.insert("slow_later", self.measure(load, phase_ms)?);
         Ok(())
     }
 
@@ -204,6 +252,9 @@ impl Run {
         while self.cluster.now < end {
             self.clients.offer(load, &mut self.cluster, &mut self.probes);
             self.cluster.step()?;
+            if let Some(owed) = &mut self.owed {
+                owed.check(&self.probes, self.cluster.now - STEP_MS, &self.cluster)?;
+            }
             self.probes.poll(&self.cluster);
         }
         Ok(())
@@ -212,7 +263,15 @@ impl Run {
     fn measure(&mut self, load: Load, length_ms: Millis) -> anyhow::Result<Phase> {
         self.cluster.take_meters();
         self.probes = Probes::default();
-        self.play(load, length_ms)?;
+        let (mut stale_shares, mut samples) = (BTreeMap::<_, f64>::new(), 0.0);
+        for _ in 0..length_ms / SAMPLE_MS {
+            self.play(load, SAMPLE_MS)?;
+            for staleness in self.cluster.staleness() {
+                samples += 1.0;
+                staleness.iter().for_each(|it| *stale_shares.entry(it.event()).or_default() += 1.0);
+            }
+        }
+        stale_shares.values_mut().for_each(|count| *count /= samples);
         let meters = self.cluster.take_meters();
         // The load goes on until the phase's own probes have arrived.
         let (mut probes, end) = (std::mem::take(&mut self.probes), self.cluster.now + SETTLE_MS);
@@ -235,6 +294,8 @@ impl Run {
             total_lag_max_ms: probes.total_lag_ms(100),
             edit_lag_max_ms: probes.edit_lag_max_ms,
             overdue: probes.open_count(),
+            current_share: 1.0 - stale_shares.values().sum::<f64>(),
+            stale_shares,
         })
     }
 
@@ -310,6 +371,7 @@ impl fmt::Display for Report {
             "latest",
             "edit",
             "overdue",
+            "current %",
         ];
         titles.iter().try_for_each(|title| write!(f, "{title:>12}"))?;
         for (name, phase) in &self.phases {
@@ -321,7 +383,7 @@ impl fmt::Display for Report {
             {
                 write!(f, "{:>12}", lag_ms.map_or("-".into(), |ms| ms.to_string()))?;
             }
-            write!(f, "{:12}", phase.overdue)?;
+            write!(f, "{:12}{:12.1}", phase.overdue, 100.0 * phase.current_share)?;
         }
         writeln!(f)?;
         if let Some(share) = self.counting_share {

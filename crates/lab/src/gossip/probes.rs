@@ -1,9 +1,13 @@
 //! Single writes that are followed until the last edge on their side shows them.
 
+use anyhow::bail;
 use driftwood_flow::{Key, RelationId, Replica};
 use driftwood_protocol::{EdgeId, Millis};
 
 use super::cluster::Cluster;
+
+/// The promise.
+const FRESH_MS: Millis = 5000;
 
 #[derive(Default)]
 pub struct Probes {
@@ -13,9 +17,43 @@ pub struct Probes {
 }
 
 /// A key that nothing had written before.
+#[derive(Clone)]
 pub enum Probe {
     Total(RelationId, Key),
     Edit(RelationId, Key),
+}
+
+/// Totals that are written in a cluster without a split, each with the time from which its writer has shown it.
+#[derive(Default)]
+pub struct Owed(Vec<(Probe, EdgeId, Option<Millis>)>);
+
+impl Owed {
+    /// Adds the totals that `probes` began to follow at `since` or later. Fails if a current edge lacks an old one.
+    pub fn check(
+        &mut self,
+        probes: &Probes,
+        since: Millis,
+        cluster: &Cluster,
+    ) -> anyhow::Result<()> {
+        let new = probes
+            .open
+            .iter()
+            .filter(|it| it.written_at >= since && matches!(it.probe, Probe::Total(..)));
+        self.0.extend(new.map(|it| (it.probe.clone(), it.writer, None)));
+        for (probe, writer, shown_at) in &mut self.0 {
+            if shown_at.is_none() && cluster.lists_of(*writer).is_some_and(|it| probe.is_shown(it))
+            {
+                *shown_at = Some(cluster.now);
+            }
+            if shown_at.is_some_and(|at| at + FRESH_MS <= cluster.now)
+                && let Some(edge) = cluster.current_without(|it| probe.is_shown(it))
+            {
+                bail!("edge {edge} is current without what edge {writer} showed five seconds ago");
+            }
+        }
+        self.0.retain(|(probe, ..)| !cluster.all(|it| probe.is_shown(it)));
+        Ok(())
+    }
 }
 
 struct Followed {

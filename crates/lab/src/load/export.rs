@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use driftwood_postgres::{Connection, Database};
 
-use super::{cluster::Usage, run::Run, score::Waits};
+use super::{cluster::Usage, findings::Finding, run::Run, score::Waits};
 
 /// Between two looks at the table. Each lag is overstated by up to this much.
 const POLL: Duration = Duration::from_millis(250);
@@ -92,7 +92,11 @@ impl Exporter {
         let counts = self.read(&mut database)?;
         let miscount = self.run.model.miscount(&counts);
         if miscount != Default::default() {
-            self.run.score.wrong("the export", format_args!("its table is wrong: {miscount:?}"));
+            self.run.score.found(
+                Finding::Miscount,
+                "the export",
+                format_args!("its table is wrong: {miscount:?}"),
+            );
         }
         Ok(Exported { impressions: counts.iter().sum(), ..exported })
     }

@@ -32,14 +32,15 @@ enum Step {
 }
 
 /// Tells the model of every fault. It must know beforehand: a fault can hold up an update that was
-/// accepted just before it.
-pub fn announce(run: &Run, start: Start) {
+/// accepted just before it. Gives the time from which none excuses anything, if any ever does.
+pub fn announce(run: &Run, start: Start) -> Option<Instant> {
     let is_harmless = |fault: &PlannedFault| match fault.kind {
         FaultKind::ClockSkew | FaultKind::PacketDuplicate => true,
         // One that lasts for the whole load stands for distance.
         FaultKind::PacketDelay => fault.at_s == 0.0 && fault.for_s >= run.plan.duration_s(),
         _ => false,
     };
+    let mut calm_from = None;
     for fault in run.plan.faults().iter().filter(|fault| !is_harmless(fault)) {
         // An edge that is left alone can make nothing safe, so it is hit too.
         let spares_two = fault.edges.len() + 2 <= run.plan.edges();
@@ -48,8 +49,10 @@ pub fn announce(run: &Run, start: Start) {
         if fault.kind != FaultKind::PacketDelay {
             run.model.interrupt(span.clone());
         }
+        calm_from = calm_from.max(Some(span.end));
         run.model.disturb(Disturbance { edges, span });
     }
+    calm_from
 }
 
 /// Plays every fault, and gives the time when the last one ended.

@@ -4,11 +4,14 @@
 //! `docs/reference/lab.md` says what is checked and how each figure is measured.
 
 pub mod attached;
+mod bounds;
 mod cache;
 mod census;
 pub mod cluster;
+mod currency;
 mod export;
 mod faults;
+pub mod findings;
 mod gate;
 mod gossip;
 pub mod history;
@@ -75,6 +78,10 @@ pub struct Options {
     /// Has all the edges share N cores, in place of one each.
     #[arg(long, value_name = "N", conflicts_with = "tool_cores")]
     edge_cores: Option<usize>,
+
+    /// Gives each edge N cores of its own, in place of one.
+    #[arg(long, value_name = "N", conflicts_with_all = ["tool_cores", "edge_cores"])]
+    cores_per_edge: Option<usize>,
 
     /// Keeps the edges' witnesses on the disk, as a real cluster does, and not in memory.
     #[arg(long)]
@@ -148,10 +155,12 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     if let Some(program) = &options.edge_program {
         setup.program =
             program.canonicalize().with_context(|| format!("cannot find {}", program.display()))?;
+        setup.may_run_old_edges = true;
     }
-    let cores = match options.edge_cores {
-        Some(count) => Cores::shared(count)?,
-        None => Cores::split_keeping(plan.edges(), options.tool_cores)?,
+    let cores = match (options.edge_cores, options.cores_per_edge) {
+        (Some(count), _) => Cores::shared(count)?,
+        (_, Some(count)) => Cores::several_each(plan.edges(), count)?,
+        _ => Cores::split_keeping(plan.edges(), options.tool_cores)?,
     };
     cores.pin_tool()?;
 

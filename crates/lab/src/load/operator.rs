@@ -140,6 +140,12 @@ pub fn parse_count(model: &Model, row: &JsonRow) -> Result<(CampaignId, u64), Wr
     Ok((campaign, column(row, "count", Json::as_u64)?))
 }
 
+/// Each campaign's counter, from all the rows of `impressions`.
+pub fn parse_counts(plan: &Plan, model: &Model, rows: &[JsonRow]) -> Result<Vec<u64>, Wrong> {
+    let counts = by_id(plan.campaign_count(), rows.iter().map(|row| parse_count(model, row)))?;
+    Ok(counts.into_iter().map(Option::unwrap_or_default).collect())
+}
+
 pub fn parse_list(plan: &Plan, model: &Model, ads: &[JsonRow]) -> Result<List, Wrong> {
     List::of(plan, ads.iter().map(|row| parse_ad(model, row)))
 }
@@ -156,12 +162,10 @@ pub fn parse_tables(
         Ok((id, Campaign { contract, cap, payload }))
     };
     let contract = |row| Ok((id_in(row, "id")?, column(row, "active", Json::as_bool)?));
-    let counts = impressions.iter().map(|row| parse_count(model, row));
-    let counts = by_id(plan.campaign_count(), counts)?;
     Ok(Tables {
         campaigns: by_id(plan.campaign_count(), campaigns.iter().map(campaign))?,
         contracts: by_id(plan.contracts().len(), contracts.iter().map(contract))?,
-        counts: counts.into_iter().map(Option::unwrap_or_default).collect(),
+        counts: parse_counts(plan, model, impressions)?,
     })
 }
 

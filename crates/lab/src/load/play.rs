@@ -12,7 +12,9 @@ use driftwood_edge::api::{Durability, ErrorCode};
 use tokio::{task::JoinSet, time::sleep_until};
 
 use super::{
+    currency::Currency,
     faults,
+    findings::Finding,
     https::CallError,
     operator::operation,
     phone::{Errand, Outcome, Phone},
@@ -108,7 +110,8 @@ pub async fn load(run: &Arc<Run>, phones: Vec<Phone>) -> anyhow::Result<Played> 
     run.score.totals().retries.clear();
     let (cpu_s, stretch) = (run.cluster.cpu_s(), run.plan.stretch());
     let start = Start { cpu_s, stretch, at: Instant::now() };
-    faults::announce(run, start);
+    let calm_from = faults::announce(run, start).map(|at| at - start.at);
+    run.score.totals().currency = Currency::new(calm_from);
     let work = async {
         let (phones, edits) =
             (start_phones(run.clone(), start, agenda), start_edits(run.clone(), start));
@@ -175,11 +178,13 @@ async fn take_turn(
     let due_at = start.plus(sync.due_s);
     let link = run.plan.link(&sync);
     let errand = Errand { due_at: due_at.max(turn.begins_at(start)), link, ..Errand::before(next) };
+    run.score.totals().currency.begin(due_at - start.at, sync.edge);
     let Outcome::Finished(at, link) = phone.sync(&run, &sync, errand).await? else {
         return Ok(None);
     };
     let timing = phone.timing(&link, start.at, due_at, at);
     let (wait, totals) = (timing.wait, &mut *run.score.totals());
+    totals.currency.finish(timing.due, phone.current_at(), &phone, &mut totals.findings);
     totals.recent_waits.record(wait);
     totals.slow_syncs.record(timing.due, wait.saturating_sub(timing.link_time));
     let score = &mut totals.cohorts[planned.cohort];
@@ -219,7 +224,11 @@ async fn write(run: Arc<Run>, start: Start, edits: Vec<PlannedEdit>) {
             // One absent row is reason enough to refuse them all.
             let reasons = sent.iter().map(|&edit| run.model.refuse_edit(edit, &floor));
             if let Some(Err(wrong)) = reasons.reduce(Result::or) {
-                run.score.wrong(format_args!("the operator, at edge {edge}"), wrong);
+                run.score.found(
+                    Finding::BadReply,
+                    format_args!("the operator, at edge {edge}"),
+                    wrong,
+                );
             }
         }
         Err(_) => run.score.totals().edits.unanswered += 1,

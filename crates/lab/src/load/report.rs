@@ -9,8 +9,11 @@ use std::{
 use serde::Serialize;
 
 use super::{
+    bounds::Bounds,
     census::Phase,
     cluster::Usage,
+    currency::CurrencyReport,
+    findings::FindingsReport,
     play::Start,
     run::Run,
     score::{CohortScore, Totals, Waits, by_cause, by_kind},
@@ -47,10 +50,12 @@ pub struct Report {
     retry_causes: BTreeMap<String, u64>,
     refusals: u64,
     uploads_after_receipt: u64,
-    wrong_answers: u64,
+    #[serde(flatten)]
+    currency: CurrencyReport,
     lost: Option<u64>,
     doubled: Option<u64>,
-    backward_reads: u64,
+    /// If the edges never agreed.
+    bounds: Option<Bounds>,
     faults_injected: BTreeMap<FaultKind, u64>,
     faults_skipped: u64,
     /// From an edge's start until its first answer, at worst, by the fault that had stopped it.
@@ -98,7 +103,8 @@ pub struct Report {
     phases: BTreeMap<&'static str, Phase>,
     timeline: Vec<Period>,
     tool: ToolReport,
-    findings: Vec<String>,
+    #[serde(flatten)]
+    findings: FindingsReport,
 }
 
 #[derive(Serialize)]
@@ -143,14 +149,15 @@ impl Report {
         let gossip = watch.gossip.busiest(start.stretch * run.plan.duration_s());
         let phases = BTreeMap::from_iter(phases);
         let ledger_bytes_per_phone = ledger_bytes_per_phone(run);
-        let totals = run.score.totals();
+        let totals = &mut *run.score.totals();
+        let currency = totals.currency.judge(&run.cluster.running(), &mut totals.findings);
         let (syncs_due, syncs_finished) = (totals.syncs_due(), totals.syncs_finished());
         let edge_cpu_s = settled.cpu_s - start.cpu_s;
         let rss_bytes = run.cluster.usage().map(|edge| edge.rss_peak_bytes).max();
         let cohorts = run.plan.cohorts().zip(&totals.cohorts);
         let timings = CohortScore::all_timings(&totals.cohorts);
         Self {
-            passed: totals.wrong_answers + totals.backward_reads == 0
+            passed: !totals.findings.fail_the_run()
                 && settled.miscount == Some(Default::default())
                 && syncs_finished == syncs_due,
             seed: run.plan.seed(),
@@ -169,10 +176,13 @@ impl Report {
             retry_causes: totals.retries.clone(),
             refusals: totals.refusals,
             uploads_after_receipt: totals.uploads_after_receipt,
-            wrong_answers: totals.wrong_answers,
+            currency,
             lost: settled.miscount.map(|miscount| miscount.lost),
-            doubled: settled.miscount.map(|miscount| miscount.doubled),
-            backward_reads: totals.backward_reads,
+            doubled: settled
+                .miscount
+                .map(|miscount| miscount.doubled)
+                .or(settled.bounds.map(|it| it.above_sent)),
+            bounds: settled.bounds,
             faults_injected: totals.faults.injected.clone(),
             faults_skipped: totals.faults.skipped,
             first_answer_s: totals.faults.first_answer_s.clone(),
@@ -214,10 +224,10 @@ impl Report {
             edits_unanswered: totals.edits.unanswered,
             edit_wait_p99_ms: totals.edits.waits.quantile_ms(0.99),
             cohorts: cohorts.map(|((name, _), score)| (name, CohortReport::new(score))).collect(),
-            tool: ToolReport::new(&totals, phases.get("load"), run.cores.for_tool()),
+            tool: ToolReport::new(totals, phases.get("load"), run.cores.for_tool()),
             phases,
             timeline: totals.timeline.clone(),
-            findings: totals.findings.clone(),
+            findings: totals.findings.report(),
         }
     }
 }
@@ -317,8 +327,8 @@ impl fmt::Display for Report {
         for (name, figures) in self.lines() {
             writeln!(f, "{name:<20}{figures}")?;
         }
-        self.findings.iter().try_for_each(|finding| writeln!(f, "\n{finding}"))?;
-        write!(f, "\n{}", self.verdict())
+        self.bounds.iter().try_for_each(|bounds| writeln!(f, "{:<20}{bounds}", "bounds"))?;
+        write!(f, "{}\n{}", self.findings, self.verdict())
     }
 }
 
@@ -385,9 +395,9 @@ impl CohortReport {
 }
 
 impl Report {
-    fn lines(&self) -> [(&'static str, String); 20] {
-        let Self { edge_cpu_s, caps_reached, impressions_past_cap, wrong_answers, .. } = self;
-        let Self { edits_accepted, edits_refused, edits_unanswered, backward_reads, .. } = self;
+    fn lines(&self) -> [(&'static str, String); 21] {
+        let Self { edge_cpu_s, caps_reached, impressions_past_cap, .. } = self;
+        let Self { edits_accepted, edits_refused, edits_unanswered, .. } = self;
         let count = |count: Option<u64>| shown(count.map(|count| count as f64), 0);
         let lags = |figures: [Option<f64>; 3], count: &usize| {
             let [p50, p99, calm] = figures.map(|figure| shown(figure, 0));
@@ -430,7 +440,8 @@ impl Report {
             ("faults", self.faults()),
             ("after a healing", self.stalls.to_string()),
             ("the tool", self.tool.to_string()),
-            ("answers", format!("{wrong_answers} wrong, {backward_reads} backward")),
+            ("current", self.currency.to_string()),
+            ("answers", self.findings.answers()),
             ("impressions", format!("{} lost, {} doubled", count(self.lost), count(self.doubled))),
         ]
     }

@@ -10,6 +10,8 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    currency::Currency,
+    findings::{Finding, Findings},
     link::Meter,
     recovery::SlowSyncs,
     report::ratio,
@@ -18,8 +20,6 @@ use super::{
 };
 use crate::workload::{FaultKind, Plan};
 
-/// The most findings of each kind that are kept in words. All are counted.
-const FINDINGS_MAX: usize = 20;
 const HELD_BACK_MAX_MS: f64 = 50.0;
 
 /// The tallies of a run, shared by all its tasks.
@@ -38,8 +38,7 @@ pub struct Totals {
     pub(super) slow_syncs: SlowSyncs,
     /// When the load's syncs are due.
     pub due: Arrivals,
-    pub wrong_answers: u64,
-    pub backward_reads: u64,
+    pub(super) currency: Currency,
     /// Attempts that failed and were tried again, by cause: a kind, and perhaps ": " and a detail.
     pub retries: BTreeMap<String, u64>,
     /// Syncs of the load that an edge told, at least once, to come back later.
@@ -52,7 +51,7 @@ pub struct Totals {
     /// Since the end of the timeline.
     pub recent_waits: Waits,
     pub recent_sizes: Sizes,
-    pub findings: Vec<String>,
+    pub findings: Findings,
 }
 
 #[derive(Clone, Default)]
@@ -115,32 +114,15 @@ impl Score {
         *self.totals().retries.entry(cause.to_string()).or_default() += 1;
     }
 
-    /// Counts a wrong answer, given to `reader`.
-    pub fn wrong(&self, reader: impl Display, what: impl Display) {
-        let mut totals = self.totals();
-        totals.wrong_answers += 1;
-        totals.note(format!("wrong answer: {reader}: {what}"));
-    }
-
-    /// Counts wrong answers that were found elsewhere, some of them in words.
-    pub fn add(&self, wrong_answers: u64, findings: &[String]) {
-        let mut totals = self.totals();
-        totals.wrong_answers += wrong_answers;
-        findings.iter().for_each(|finding| totals.note(finding.clone()));
+    /// Counts a finding about what `reader` was told.
+    pub fn found(&self, kind: Finding, reader: impl Display, what: impl Display) {
+        self.totals().findings.note(kind, format_args!("{reader}: {what}"));
     }
 
     /// Counts a fault that could not be injected.
     pub fn skipped(&self, fault: impl Display, why: impl Display) {
-        let mut totals = self.totals();
-        totals.faults.skipped += 1;
-        totals.note(format!("fault skipped: {fault}: {why}"));
-    }
-
-    /// Counts a read that is older than one that `reader` had before.
-    pub fn backward(&self, reader: impl Display, what: impl Display) {
-        let mut totals = self.totals();
-        totals.backward_reads += 1;
-        totals.note(format!("backward read: {reader}: {what}"));
+        self.totals().faults.skipped += 1;
+        self.found(Finding::FaultSkipped, fault, why);
     }
 }
 
@@ -162,14 +144,6 @@ impl Totals {
     /// Whether the slowest waits owe much to the tool.
     pub fn tool_is_the_limit(&self) -> bool {
         self.held_back.quantile_ms(0.99) > Some(HELD_BACK_MAX_MS)
-    }
-
-    fn note(&mut self, finding: String) {
-        let is_alike = |other: &&String| other.split(':').next() == finding.split(':').next();
-        if self.findings.iter().filter(is_alike).count() < FINDINGS_MAX {
-            eprintln!("{finding}");
-            self.findings.push(finding);
-        }
     }
 }
 

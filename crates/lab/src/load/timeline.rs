@@ -105,7 +105,7 @@ pub async fn show_progress(run: &Arc<Run>, start: Start) -> Infallible {
             totals.syncs_finished(),
             totals.syncs_due(),
             shown(wait_p99_ms, 0),
-            totals.wrong_answers,
+            totals.findings.wrong_answers(),
             by_cause(&by_kind(&totals.retries)),
             if totals.tool_is_the_limit() { "; THE TOOL IS BEHIND" } else { "" },
         );

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::{
+    findings::Finding,
     gossip::Gossip,
     https::{CallError, broken},
     model::{List, Wrong},
@@ -77,7 +78,11 @@ impl Watch {
         wait_until(|| edges.iter().all(|&edge| self.edges[edge].lock().list == *list)).await;
         for edge in edges {
             if let Err(wrong) = self.edges[edge].lock().list.check_equals(list) {
-                run.score.wrong(format_args!("the change stream of edge {edge}"), wrong);
+                run.score.found(
+                    Finding::BadStream,
+                    format_args!("the change stream of edge {edge}"),
+                    wrong,
+                );
             }
         }
     }
@@ -114,7 +119,11 @@ pub async fn follow(
 ) {
     loop {
         if let Ok(Err(wrong)) = follow_once(&run, edge, &seen, &note).await {
-            run.score.wrong(format_args!("the change stream of edge {edge}"), wrong);
+            run.score.found(
+                Finding::BadStream,
+                format_args!("the change stream of edge {edge}"),
+                wrong,
+            );
         }
         tokio::time::sleep(RETRY_AFTER).await;
     }
@@ -204,15 +213,33 @@ async fn read_counters(run: Arc<Run>, edge: usize, campaigns: Vec<CampaignId>) {
         tokio::time::sleep(POLL_EVERY).await;
         let floor = run.model.floor_at(edge);
         let Ok(row) = read_count(&run, edge, campaign).await else { continue };
-        let check = |count| run.model.check_count(campaign, count, &floor).map(|()| count);
         let reader = format_args!("the operator, at edge {edge}");
+        let Count { count, is_current } = match row {
+            Ok(count) => count,
+            Err(wrong) => {
+                run.score.found(Finding::BadReply, reader, wrong);
+                continue;
+            }
+        };
         let before = highest.entry(campaign).or_insert(0);
-        match row.and_then(check) {
-            Ok(count) if count >= *before => *before = count,
-            Ok(count) => run.score.backward(reader, format!("count {campaign}: {before}, {count}")),
-            Err(wrong) => run.score.wrong(reader, wrong),
+        match run.model.check_count(campaign, count, &floor) {
+            Ok(()) if count >= *before => *before = count,
+            Ok(()) => {
+                let what = format!("count {campaign}: {before}, {count}");
+                run.score.found(Finding::BackwardRead, reader, what);
+            }
+            Err(wrong) => {
+                let kind = run.model.kind_of_wrong_count(campaign, count, is_current);
+                run.score.found(kind, reader, wrong);
+            }
         }
     }
+}
+
+/// A counter, as an edge gave it.
+pub struct Count {
+    pub count: u64,
+    pub is_current: bool,
 }
 
 /// One campaign's counter, at one edge.
@@ -220,9 +247,10 @@ pub async fn read_count(
     run: &Run,
     edge: usize,
     campaign: CampaignId,
-) -> Result<Result<u64, Wrong>, CallError> {
+) -> Result<Result<Count, Wrong>, CallError> {
     let (relation, key) = ("impressions".into(), vec![campaign.into()]);
     let request = ReadRequest { relation, key, ..ReadRequest::default() };
     let page = run.operator.read(edge, &request).await?;
-    Ok(page.rows.first().map_or(Ok(0), |row| Ok(parse_count(&run.model, row)?.1)))
+    let count = page.rows.first().map_or(Ok(0), |row| Ok(parse_count(&run.model, row)?.1));
+    Ok(count.map(|count| Count { count, is_current: page.current }))
 }

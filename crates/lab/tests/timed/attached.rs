@@ -211,6 +211,19 @@ fn try_twice(history: &mut History) {
     history.events = events;
 }
 
+/// The syncs that end at these edges make do with a list that is not called current.
+fn make_do(histories: &mut [History], edges: &[usize]) {
+    for (_, event) in histories.iter_mut().flat_map(|history| &mut history.events) {
+        if let Event::Finished { tries, is_current, .. } = event {
+            *is_current &= !edges.contains(&tries.last().unwrap().edge);
+        }
+    }
+}
+
+fn kinds(report: &Json) -> Vec<&str> {
+    report["findings_by_kind"].as_object().unwrap().keys().map(String::as_str).collect()
+}
+
 #[test]
 fn phones_play_at_edges_that_keep_no_ledger() {
     let _turn = crate::alone();
@@ -251,10 +264,32 @@ fn an_honest_run_passes_and_each_doctored_record_of_it_fails() {
 
     let report = world.check(all, &[], |histories, tables| {
         let (campaign, last_ms) = (hottest(tables) as u32, histories[1].events.last().unwrap().0);
-        let stale = Event::Counted { edge: 1, campaign, count: 0, asked_ago_ms: 0 };
+        let stale =
+            Event::Counted { edge: 1, campaign, count: 0, is_current: true, asked_ago_ms: 0 };
         histories[1].events.push((last_ms + 6000, stale));
     });
     assert_finds(&report, "counts 0, not");
+
+    // Many stale answers hide no wrong one.
+    let report = world.check(all, &[], |histories, tables| {
+        let (campaign, last_ms) = (hottest(tables) as u32, histories[1].events.last().unwrap().0);
+        let read = |count, is_current| {
+            (
+                last_ms + 6000,
+                Event::Counted { edge: 1, campaign, count, is_current, asked_ago_ms: 0 },
+            )
+        };
+        histories[1].events.extend(vec![read(0, false); 50]);
+        histories[1].events.extend([read(0, true), read(u64::MAX, false)]);
+    });
+    let expected = serde_json::json!({
+        "stale_and_said_so": 50, "wrong_and_called_current": 1, "wrong_and_not_called_current": 1,
+    });
+    assert_eq!(report["findings_by_kind"], expected);
+    assert_finds(&report, "wrong, and called current: the operator, at edge 1");
+
+    assert_syncs_must_end_current(&world, all);
+    assert_bounds_are_judged(&world, all);
 
     // With clocks so unsure no list is too old, but a phone's must still go forward.
     let unsure = &["--clock-error-ms", "60000"];
@@ -276,6 +311,66 @@ fn an_honest_run_passes_and_each_doctored_record_of_it_fails() {
     });
     assert_finds(&report, "do not agree");
     assert_finds(&world.check(&[0, 1], &[], |_, _| {}), "machine 2: its history is missing");
+}
+
+fn assert_syncs_must_end_current(world: &World, all: &[usize]) {
+    let report = world.check(all, &[], |histories, _| make_do(histories, &[1]));
+    assert_eq!(kinds(&report), ["edge_not_current", "sync_not_current"]);
+    assert_eq!((&report["passed"], &report["wrong_answers"]), (&false.into(), &0.into()));
+
+    // A fault excuses single syncs, and a whole edge only until 15 s after its end.
+    let start_s = History::load(&world.path(0, "history")).unwrap().start_ms as f64 / 1e3;
+    let faults = world.scratch.disk("faults.toml");
+    let after_a_pause = |ago_s: f64| {
+        let pause = format!("fault = [{{kind='pause', machines=[0], from={}}}]", start_s - ago_s);
+        fs::write(&faults, pause).unwrap();
+        world.check(all, &["--faults", faults.to_str().unwrap()], |it, _| make_do(it, &[1]))
+    };
+    assert_eq!(after_a_pause(0.0)["passed"], true);
+    let report = after_a_pause(15.0);
+    assert_eq!(kinds(&report), ["edge_not_current"]);
+    assert_finds(&report, "edge not current: edge 1");
+}
+
+fn assert_bounds_are_judged(world: &World, all: &[usize]) {
+    // Edge 1 lacks two impressions, and edge 2 has three too many.
+    let miscount = |histories: &mut [History], tables: &Tables| {
+        for (at_ms, event) in histories.iter_mut().flat_map(|history| &mut history.events) {
+            // All syncs were over well before, however wrong the clocks are.
+            if let Event::LastCounts { .. } = event {
+                *at_ms += 1000;
+            }
+            match event {
+                Event::LastCounts { edge: 1, counts, .. } => counts[hottest(tables)] -= 2,
+                Event::LastCounts { edge: 2, counts, .. } => counts[hottest(tables)] += 3,
+                _ => {}
+            }
+        }
+    };
+    let report = world.check(all, &[], |histories, tables| {
+        miscount(histories, tables);
+        for (_, event) in &mut histories[1].events {
+            if let Event::Ended { tables } = event {
+                tables[0].1 ^= 1;
+            }
+        }
+    });
+    let expected = serde_json::json!({
+        "edges_read": 4, "above_sent": 3,
+        "below_safe_at_greatest_edge": 0, "below_safe_at_least_edge": 2,
+    });
+    assert_eq!((&report["bounds"], &report["lost"]), (&expected, &Json::Null));
+    assert_finds(&report, "edge 2 counts 3 impressions beyond");
+
+    // The same if a sync was called safe, and never finished.
+    let report = world.check(all, &[], |histories, tables| {
+        miscount(histories, tables);
+        let mut events = histories[0].events.iter_mut().rev().map(|(_, event)| event);
+        let last = events.find(|event| matches!(event, Event::Finished { .. })).unwrap();
+        let Event::Finished { sync, tries, list, .. } = last.clone() else { unreachable!() };
+        *last = Event::NotCurrent { sync, edge: tries[0].edge, is_safe: true, list };
+    });
+    assert_eq!((&report["bounds"], &report["doubled"]), (&expected, &3.into()));
 }
 
 #[test]

@@ -59,9 +59,10 @@ fn a_small_run_passes_and_measures_everything() {
     assert_eq!(report["passed"], true, "{report}");
     assert_eq!(report["syncs_finished"], report["syncs_due"]);
     assert!(report["real_phones"].as_u64() >= Some(100));
-    for zero in ["wrong_answers", "lost", "doubled", "backward_reads"] {
+    for zero in ["wrong_answers", "lost", "doubled", "backward_reads", "syncs_not_current"] {
         assert_eq!(report[zero], 0, "{zero}");
     }
+    assert_eq!(report["syncs_current_in_calm"], report["syncs_due"]);
     let figures = "syncs_per_cpu_s cap_lag_p99_ms agree_s edge_rss_max_mb gossip_bytes_per_edge_s \
                    edge_disk_max_mb removal_lag_p99_ms phases/load/pss_mb/max tool/cpu_ms_per_sync \
                    cohorts/returns/wait_p50_ms cohorts/returns/wait_p99_ms \

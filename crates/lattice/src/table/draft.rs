@@ -5,6 +5,8 @@
 
 use std::slice;
 
+use smallvec::SmallVec;
+
 use super::{Cell, ColumnRule, Heading, Incarnation, Merge, Record, Table};
 use crate::{Actor, Dot, DotRun};
 
@@ -114,7 +116,7 @@ impl<R: Record> Draft<'_, R> {
     }
 
     /// The incarnations of `key`. Those of the base lack the draft's updates, which wait in the delta.
-    fn seen(&self, key: &R::Key) -> Vec<(Dot, Incarnation<R>)> {
+    fn seen(&self, key: &R::Key) -> SmallVec<[(Dot, Incarnation<R>); 1]> {
         let survivors = self.base.get(key).filter(|&(dot, _)| !self.delta.dead.contains(dot));
         survivors.chain(self.delta.get(key)).map(|(presence, it)| (presence, it.clone())).collect()
     }

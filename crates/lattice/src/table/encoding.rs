@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
 use super::{
     Cell, ColumnId, Heading, Incarnation, Record, Table,
     cell::{Rank, Stamp},
+    incarnation::stamps_of,
 };
 use crate::{ActorTable, DotSet, PackedDot};
 
@@ -55,12 +56,17 @@ impl<'de, R: Record<Value: Deserialize<'de>> + Deserialize<'de>> Deserialize<'de
         let mut table = Self { key_len, dead, ..Self::new() };
         let mut merging = table.merging(|_| {});
         let headings = Vec::from_iter(headings.into_iter().map(Heading::from_iter));
+        // Rows that were never updated share these.
+        let unstamped = Vec::from_iter(headings.iter().map(|it| stamps_of(it, &[])));
         for (presence, heading, row, stamps) in live {
             let stamps: Vec<_> = stamps.into_iter().map(unpack).collect::<Result<_, _>>()?;
             let after_key = row.values().len().checked_sub(key_len);
             let incarnation = (headings.get(heading))
                 .filter(|_| stamps.is_sorted_by(|a, b| a.column < b.column))
-                .map(|heading| Incarnation::new(row, heading, &stamps))
+                .map(|columns| match stamps.is_empty() {
+                    true => Incarnation { row, stamps: unstamped[heading].clone() },
+                    false => Incarnation::new(row, columns, &stamps),
+                })
                 .filter(|incarnation| Some(incarnation.columns().count()) == after_key)
                 .ok_or_else(|| D::Error::custom("a row's values do not match its columns"))?;
             merging.add_incarnation(actors.unpack(presence)?, &incarnation);

@@ -3,6 +3,7 @@
 //! Invariant: an insert mints consecutive dots, the presence and then one for each column of its
 //! heading. So only updated cells need a stamp, and rows never updated share one empty list.
 
+use smallvec::SmallVec;
 use triomphe::ThinArc;
 
 use super::{
@@ -14,6 +15,10 @@ use crate::{Dot, DotRun};
 /// A row's heading, and the stamps of its updates in the order of their columns' ids.
 pub(super) type Stamps = ThinArc<Heading, Stamp>;
 
+pub(super) fn stamps_of(heading: &Heading, stamps: &[Stamp]) -> Stamps {
+    ThinArc::from_header_and_slice(heading.clone(), stamps)
+}
+
 /// A live row of a [`Table`](super::Table).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Incarnation<R> {
@@ -24,7 +29,7 @@ pub struct Incarnation<R> {
 
 impl<R: Record> Incarnation<R> {
     pub(super) fn new(row: R, heading: &Heading, stamps: &[Stamp]) -> Self {
-        Self { row, stamps: ThinArc::from_header_and_slice(heading.clone(), stamps) }
+        Self { row, stamps: stamps_of(heading, stamps) }
     }
 
     /// Its values: the key's, then the [heading's](Self::heading), then those of any other columns
@@ -91,10 +96,11 @@ impl<R: Record> Incarnation<R> {
     /// Lets each of `cells` compete for its column, and returns the losers' dots.
     ///
     /// The row is built once, however many of them win.
-    pub(super) fn offer(&mut self, presence: Dot, cells: &[Cell<R::Value>]) -> Vec<Dot> {
-        let (mut values, mut stamps) = (self.row.values().to_vec(), self.stamps.slice.to_vec());
+    pub(super) fn offer(&mut self, presence: Dot, cells: &[Cell<R::Value>]) -> SmallVec<[Dot; 4]> {
+        let mut values = self.row.values().to_vec();
+        let mut stamps = SmallVec::<[Stamp; 4]>::from_slice(&self.stamps.slice);
         let key_len = values.len() - self.columns().count();
-        let mut losers = Vec::new();
+        let mut losers = SmallVec::new();
         for cell in cells {
             let (column, found) = (cell.column(), find(&stamps, cell.column()));
             let stamp = found.map_or_else(|_| self.first_stamp(presence, column), |at| stamps[at]);
@@ -119,7 +125,7 @@ impl<R: Record> Incarnation<R> {
             }
             losers.push(stamp.dot);
         }
-        if stamps != self.stamps.slice {
+        if stamps[..] != self.stamps.slice {
             *self = Self::new(R::from_values(values), self.heading(), &stamps);
         }
         losers
@@ -136,13 +142,10 @@ impl<R: Record> Incarnation<R> {
         const KNOWN_MAX: usize = 16;
         match known.iter().find(|empty| empty.header.header == *self.heading()) {
             Some(empty) if self.stamps.slice.is_empty() => self.stamps = empty.clone(),
-            Some(empty) => {
-                let heading = empty.header.header.clone();
-                self.stamps = ThinArc::from_header_and_slice(heading, &self.stamps.slice);
-            }
+            Some(empty) => self.stamps = stamps_of(&empty.header.header, &self.stamps.slice),
             None => {
                 known.truncate(KNOWN_MAX - 1);
-                known.insert(0, ThinArc::from_header_and_slice(self.heading().clone(), &[]));
+                known.insert(0, stamps_of(self.heading(), &[]));
             }
         }
     }

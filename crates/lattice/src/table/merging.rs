@@ -19,6 +19,16 @@ pub struct Transition<'a, R: Record> {
     pub after: Option<&'a Incarnation<R>>,
 }
 
+impl<'a, R: Record> Transition<'a, R> {
+    /// The other live incarnations of its key, in dot order.
+    pub fn rivals(&self) -> impl Iterator<Item = (Dot, &'a Incarnation<R>)> + use<'a, R> {
+        let (table, presence) = (self.table, self.presence);
+        let is_alone = self.after.is_some() && table.surplus == 0;
+        let changed = self.before.or(self.after).filter(|_| !is_alone);
+        changed.into_iter().flat_map(move |it| table.rivals(presence, it.row()))
+    }
+}
+
 /// What a merge did.
 #[derive(Debug, Default)]
 pub struct Merged {
@@ -36,7 +46,10 @@ impl<R: Record> Table<R> {
         }
         let removed_dots = other.dead.difference(&self.dead);
         let mut merging = self.merging(observe);
-        removed_dots.runs().for_each(|run| merging.add_deaths(run));
+        // All at once, since to add a run by itself encodes its neighbours again.
+        merging.merged.changed = merging.table.dead.merge(&removed_dots);
+        merging.merged.died = removed_dots.clone();
+        removed_dots.runs().for_each(|run| merging.remove_within(run));
         for (presence, incarnation) in other.incarnations() {
             merging.add_incarnation(presence, incarnation);
         }
@@ -60,8 +73,13 @@ pub(super) struct Merging<'a, R: Record, F> {
 impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
     pub fn add_deaths(&mut self, run: DotRun) {
         self.bury(run);
+        self.remove_within(run);
+    }
+
+    /// Removes the rows and the waiting updates whose presence dots are in `run`, which is dead.
+    fn remove_within(&mut self, run: DotRun) {
         while let Some((presence, incarnation)) = pop_within(&mut self.table.live, run) {
-            self.table.by_key.remove(&(self.table.key_of(&incarnation.row), presence));
+            self.index(presence, &incarnation.row, false);
             incarnation.dots(presence).for_each(|run| self.bury(run));
             self.announce(presence, Some(&incarnation), None);
         }
@@ -81,10 +99,22 @@ impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
                 incarnation.offer(presence, &cells).into_iter().for_each(|it| self.bury(it.into()));
             }
             incarnation.share_heading(&mut self.table.headings);
-            self.table.by_key.get_or_insert((self.table.key_of(&incarnation.row), presence), ());
+            self.index(presence, &incarnation.row, true);
             self.table.live.get_or_insert(presence, incarnation.clone());
             self.announce(presence, None, Some(&incarnation));
         }
+    }
+
+    /// Puts a row that has just come into the index of keys, or takes out one that has died.
+    fn index(&mut self, presence: Dot, row: &R, is_live: bool) {
+        let key = self.table.key_of(row);
+        let Table { by_key, surplus, .. } = self.table;
+        by_key.alter((key.clone(), presence), |_, beside| {
+            if beside.into_iter().flatten().any(|(other, _)| *other == key) {
+                *surplus = if is_live { *surplus + 1 } else { *surplus - 1 };
+            }
+            is_live.then_some(())
+        });
     }
 
     /// Takes in updates of one incarnation, as one transition.

@@ -59,6 +59,8 @@ pub struct Table<R: Record> {
     dead: DotSet,
     /// An index of `live`.
     by_key: PackedMap<(R::Key, Dot), ()>,
+    /// How many more entries that has than keys. Nearly always none, and then no row has rivals to search for.
+    surplus: usize,
     /// Arrives with the first row.
     key_len: usize,
     /// For rows to share.
@@ -97,6 +99,7 @@ impl<R: Record> Table<R> {
             waiting: PackedMap::new(),
             dead: DotSet::new(),
             by_key: PackedMap::new(),
+            surplus: 0,
             key_len: 0,
             headings: Vec::new(),
         }
@@ -168,7 +171,8 @@ impl<R: Record> Table<R> {
         (!self.live.is_empty()).then_some(self.key_len)
     }
 
-    fn presences(&self, key: R::Key) -> impl Iterator<Item = Dot> {
+    /// The presence dots of the live incarnations of `key`, in order.
+    pub fn presences(&self, key: R::Key) -> impl Iterator<Item = Dot> {
         let from = self.by_key.starting_at(&(key.clone(), FIRST_DOT)).map(|(entry, ())| entry);
         from.take_while(move |(other, _)| *other == key).map(|&(_, presence)| presence)
     }

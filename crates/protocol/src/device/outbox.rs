@@ -43,6 +43,16 @@ impl Outbox {
         Gaps::load(disk, self.saved).map(|gaps| self.gaps = gaps)
     }
 
+    fn fresh_nonce(&self, entropy: u128) -> u64 {
+        xxh3_64_with_seed(&entropy.to_le_bytes(), self.writers)
+    }
+
+    /// That of a writer which no copy of this folder shares: the open stream's, or else the next one's.
+    pub fn own_nonce(&self, entropy: u128) -> u64 {
+        let open = self.streams.last().filter(|it| it.open);
+        open.map_or_else(|| self.fresh_nonce(entropy), |it| it.nonce)
+    }
+
     /// Appends to the open stream. If there is none, takes a fresh writer at `home`.
     pub fn append(
         &mut self,
@@ -52,8 +62,7 @@ impl Outbox {
         writes: &Writes,
     ) -> Result<(), OpenError> {
         if self.open_stream(home).is_none() {
-            let nonce = xxh3_64_with_seed(&entropy.to_le_bytes(), self.writers);
-            self.streams.push(Stream::new(home, nonce, self.saved));
+            self.streams.push(Stream::new(home, self.fresh_nonce(entropy), self.saved));
             self.writers += 1;
         }
         self.streams.last_mut().expect("a stream is open").append(disk, writes)?;

@@ -52,7 +52,7 @@ pub struct Device {
     pub(super) recalled: Option<Recalled>,
     /// The folder may have gone back unnoticed, and has not written since.
     pub(super) suspects_rollback: bool,
-    entropy: u128,
+    pub(super) entropy: u128,
     changes: Vec<(RelationId, Changes)>,
 }
 
@@ -215,6 +215,14 @@ impl Device {
             if is_local && self.holder().has_closed(tally, &key) {
                 return Err(DeviceError::DayClosed(name()));
             }
+            self.app.check_part(tally, &key, |start| {
+                let own = levels.range((tally, Key::new(start.to_vec()))..).next();
+                own.is_some_and(|((id, key), _)| *id == tally && key.starts_with(start))
+                    || self
+                        .holder()
+                        .known(tally)
+                        .is_some_and(|it| it.with_prefix(start).next().is_some())
+            })?;
             let level = levels.get(&(tally, key.clone())).copied();
             let level = level.unwrap_or_else(|| {
                 let seen = set_lengths::get(disk, &self.app, tally, &key);

@@ -3,7 +3,7 @@
 //! Each goes to the outbox as an update. It is also kept here, and shown on top of what edges have sent,
 //! until they have sent a state that covers it. So a row never goes back while its write is on its way.
 //!
-//! Invariant: an insert leaves only once it has shown in a download, or is refused, or is kept as *overruled*.
+//! Invariant: an insert leaves only once a download has it, or it is refused, or is kept as *overruled*.
 //! Cost: a record for each write that no download has reflected yet, and for each row of a local table.
 
 use std::collections::BTreeMap;
@@ -16,6 +16,7 @@ use crate::{OpenError, Storage, Update, storage::Space, stored};
 
 const UNREFLECTED: &[u8] = b"own rows";
 const OVERRULED: &[u8] = b"overruled rows";
+const BLIND: &[u8] = b"time of blind rows";
 const LOCAL: &[u8] = b"rows of local tables";
 
 #[derive(Default)]
@@ -23,6 +24,8 @@ pub(super) struct OwnRows {
     /// Each key's writes, oldest first.
     unreflected: BTreeMap<(RelationId, Key), Vec<OwnWrite>>,
     pub overruled_count: u64,
+    /// The time of its last write to a key that it is not sent. The next is later, though the clock goes back.
+    blind_ms: u64,
 }
 
 struct OwnWrite {
@@ -57,10 +60,6 @@ impl OwnWrite {
         })?;
         Ok(all)
     }
-
-    fn is_insert(&self) -> bool {
-        self.state.is_present()
-    }
 }
 
 impl OwnRows {
@@ -72,6 +71,7 @@ impl OwnRows {
         }
         rows.unreflected.iter().for_each(|(place, writes)| show(holder, place, writes));
         rows.overruled_count = OwnWrite::load_all(OVERRULED, disk)?.len() as u64;
+        rows.blind_ms = stored::read(&Space::Device.key(&[BLIND]), "row time", disk).unwrap_or(0);
         load_local(disk, holder).map(|()| rows)
     }
 }
@@ -116,6 +116,18 @@ fn decode(record: &[u8]) -> Option<RowWrite> {
 }
 
 impl Device {
+    /// The name under which it now inserts rows.
+    pub fn inserter(&self) -> u32 {
+        let writer = (&self.record.subject, self.record.outbox.own_nonce(self.entropy));
+        xxhash_rust::xxh3::xxh3_64(&stored::encode(&writer)) as u32
+    }
+
+    /// Whether it writes this key without being sent it, and so forgets its own writes once they are safe.
+    fn is_blind_to(&self, table: RelationId, key: &Key) -> bool {
+        !self.app[table].is_local()
+            && !self.subscriptions.followed().sends_key(self.subscriptions.claims(), table, key)
+    }
+
     /// The writes that carry out `edits`, each seeing those before it. Adds the `grants` of their tables.
     pub(super) fn draft_rows(
         &self,
@@ -139,9 +151,12 @@ impl Device {
             } else if table.is_local() && self.holder().has_closed(id, &key) {
                 return Err(DeviceError::DayClosed(name()));
             }
+            let after_ms = if self.is_blind_to(id, &key) { self.rows.blind_ms + 1 } else { 0 };
             let known =
                 known.entry((id, key)).or_insert_with_key(|it| self.holder().row_state(id, &it.1));
-            if let Some(write) = RowWrite::of_edit(table, edit, known, clock_ms)? {
+            if let Some(write) =
+                RowWrite::of_edit(table, edit, known, clock_ms.max(after_ms), self.inserter())?
+            {
                 known.merge(&write.state);
                 writes.push(write);
             }
@@ -152,6 +167,11 @@ impl Device {
     /// Shows the `writes` of the call that has just been saved. A device holds each table that it writes.
     pub(super) fn keep_rows(&mut self, disk: &mut dyn Storage, writes: Vec<RowWrite>) {
         let id = WriteId(self.record.outbox.saved);
+        let blind = writes.iter().filter(|it| self.is_blind_to(it.table, &it.key));
+        if let Some(time) = blind.map(|it| it.state.time()).max() {
+            self.rows.blind_ms = time.min(RowWrite::CLOCK_MS_MAX);
+            disk.put(&Space::Device.key(&[BLIND]), &stored::encode(&self.rows.blind_ms));
+        }
         for (place, RowWrite { table, key, state }) in (0..).zip(writes) {
             // A role that may not read the table can only insert.
             _ = self.subscribe(disk, table);
@@ -179,15 +199,14 @@ impl Device {
                 && !holder.has_closed(*table, key);
             let (sent, count) = (holder.sent_row(*table, key), writes.len());
             // The application has itself replaced or deleted what earlier inserts wrote.
-            let last_whole = writes.iter().rfind(|it| it.state.birth().is_some());
+            let last_whole = writes.iter().rfind(|it| !it.state.is_update());
             let last_whole = last_whole.map(|it| (it.id, it.place));
             writes.retain(|write| {
                 let (is_covered, stage) =
                     (sent.covers(&write.state), record.outbox.stage(write.id));
                 if is_covered
-                    && write.is_insert()
                     && last_whole == Some((write.id, write.place))
-                    && write.state.birth() != sent.birth()
+                    && sent.overrules(&write.state)
                     && stage != Stage::Refused
                 {
                     write.save(OVERRULED, *table, key, disk);
@@ -246,7 +265,7 @@ impl Device {
         matches!(self.stage(write.id), Stage::InDoubt | Stage::Folded)
     }
 
-    /// The inserts that have had no effect, in order, each with the id of its call.
+    /// The overruled inserts, in order, each with the id of its call.
     pub(super) fn overruled_rows(
         &self,
         disk: &mut dyn Storage,

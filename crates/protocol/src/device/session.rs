@@ -153,7 +153,7 @@ pub struct Outcome {
     pub current: bool,
     /// It is not current only because of a [`Denial`], so no other edge would do better.
     pub denied: bool,
-    /// It has every list of a busy edge, and is not current only because that edge is not. It should not ask again.
+    /// It has every list, and is not current only because the edge is not. That edge has told it not to ask again.
     pub best_effort: bool,
     /// It is not current, and the edge has suspended this view. Most likely the others have too.
     pub suspended: Option<RelationId>,

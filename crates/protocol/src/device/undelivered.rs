@@ -37,7 +37,7 @@ pub enum Holdup {
     Waiting,
     /// It is [refused for good](Stage::Refused).
     Refused,
-    /// It is an insert that has had no effect: see [`Status::overruled`](super::Status::overruled).
+    /// It is an insert whose values do not show: see [`Status::overruled`](super::Status::overruled).
     /// The rest of its write counts as ever.
     Overruled,
 }
@@ -164,10 +164,10 @@ impl Device {
         let Some((table, row)) = table.zip(RowWrite::decode(cell.tally, &cell.key)) else {
             return Undelivered { write, reason, tally, key: cell.key, op, operation, columns };
         };
-        let (op, operation) = match row.state.birth() {
-            None => (TallyOp::Insert, "update"),
-            Some(_) if row.state.is_present() => (TallyOp::Insert, "insert"),
-            Some(_) => (TallyOp::Remove, "delete"),
+        let (op, operation) = match &row.state {
+            it if it.is_update() => (TallyOp::Insert, "update"),
+            it if it.is_present() => (TallyOp::Insert, "insert"),
+            _ => (TallyOp::Remove, "delete"),
         };
         let columns = row.named_values(table);
         Undelivered { write, reason, tally, key: row.key, op, operation, columns }

@@ -7,18 +7,22 @@
 //!
 //! Invariant: without evidence the answer is no. Evidence ages, so time can end "current", and never brings it back.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt,
+};
 
 use driftwood_lattice::{DotSet, Lattice};
 
 use super::{
     Edge,
     lag::DELAY_MAX_MS,
-    links::{Links, Neighbours},
+    ledger::Owed,
+    links::{LATE_EVIDENCE_MS, Links, Neighbours},
     message::Hello,
     tuning::{AGE_MAX_MS, ROUND_MS, SHOW_MS, SILENCE_MS},
 };
-use crate::{EdgeId, Millis};
+use crate::{EdgeId, LedgerId, Millis, batch::BatchId};
 
 /// A peer is silent once so many rounds in a row have begun on time, with no word from it, or only the word that it does not hear this edge.
 const SILENT_ROUNDS: u32 = (SILENCE_MS / ROUND_MS) as u32;
@@ -38,6 +42,68 @@ pub(super) struct Lead {
     pub edits: Option<DotSet>,
     /// The receiver has every update to a tally that the sender owes it, and has had for longer than this.
     pub updates_ms: Millis,
+    /// The oldest of the batches that it owes. A slow sender has yet to read that they have arrived.
+    pub batches: Vec<BatchId>,
+    /// What `updates_ms` is for a receiver that has all of those.
+    pub unnamed_ms: Millis,
+}
+
+/// Why an edge is not current. An age is `None` if it has had no evidence at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Staleness {
+    /// The totals of a sibling subtree are too old.
+    Totals {
+        /// The subtree's first and last ledger.
+        ledgers: [LedgerId; 2],
+        /// The edge that reports them.
+        contact: Option<EdgeId>,
+        /// Their age.
+        age_ms: Option<Millis>,
+    },
+    /// Its last evidence that it has a linked edge's writes is too old.
+    Peer {
+        /// That edge.
+        peer: EdgeId,
+        /// The age of the evidence.
+        age_ms: Option<Millis>,
+    },
+    /// It runs late, or lacks writes that a peer has announced.
+    Behind,
+    /// Any other reason, in words.
+    Other(&'static str),
+}
+
+impl Staleness {
+    /// The event that counts the rounds which begin so.
+    pub fn event(self) -> &'static str {
+        match self {
+            Self::Totals { .. } => "rounds_with_old_totals",
+            Self::Peer { .. } => "rounds_with_old_hellos",
+            Self::Behind => "rounds_behind",
+            Self::Other(_) => "rounds_otherwise_stale",
+        }
+    }
+}
+
+impl fmt::Display for Staleness {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let age_ms = match *self {
+            Self::Totals { ledgers: [first, last], contact, age_ms } => {
+                write!(f, "the totals of ledgers {first} to {last}")?;
+                contact.iter().try_for_each(|edge| write!(f, ", from edge {edge},"))?;
+                age_ms
+            }
+            Self::Peer { peer, age_ms } => {
+                write!(f, "the writes of edge {peer}").map(|()| age_ms)?
+            }
+            Self::Behind => return f.write_str("it runs late, or lacks writes that it knows of"),
+            Self::Other(why) => return f.write_str(why),
+        };
+        match age_ms {
+            Some(age_ms) => write!(f, " may be {age_ms} ms old"),
+            None => f.write_str(" are of unknown age"),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -46,6 +112,8 @@ pub(super) struct Currency {
     /// Its first round since it started, or took up another layout.
     began_at: Option<Millis>,
     next_round_at: Millis,
+    /// The last turn in which it was current.
+    current_at: Option<Millis>,
 }
 
 #[derive(Default)]
@@ -64,25 +132,59 @@ struct Evidence {
 impl Edge {
     /// Whether it can tell that it shows every write that is five seconds old, but for those across a partition.
     pub fn is_current(&self, now: Millis) -> bool {
-        let has_totals = match self.links.alive(now).next() {
-            Some(_) => !self.reports.ages.is_too_old(now),
-            // If nobody hears it but it hears others, it is its own messages that are held up.
-            None => !self.currency.is_unheard(&self.links, now),
-        };
-        has_totals
-            && !self.state.ledgers.awaits_a_past()
-            && !self.reports.awaits_own_totals()
-            && self.currency.overdue(&self.neighbours, &self.links, now).next().is_none()
-            && !self.lag.is_behind(now)
-            && !self.outage.is_on()
-            && !self.charter().restores.is_disputed()
-            && !self.state.edits.withholds_safe_edits()
+        self.staleness(now).is_none()
+    }
+
+    /// Why it is not current. Of several reasons it gives the nearest to home.
+    pub fn staleness(&self, now: Millis) -> Option<Staleness> {
+        let Self { currency, links, reports, state, .. } = self;
+        let is_linked = links.alive(now).next().is_some();
+        let others = [
+            (self.outage.is_on(), "its disk has failed"),
+            (self.charter().restores.is_disputed(), "it has met a rival restore"),
+            (state.ledgers.awaits_a_past(), "only a silent mate may have its ledger's past"),
+            (reports.awaits_own_totals(), "other edges may have higher totals of its ledger"),
+            (state.edits.withholds_safe_edits(), "it withholds edits that may be safe"),
+            // It is then its own messages that are held up.
+            (!is_linked && currency.is_unheard(links, now), "it hears others, and none hears it"),
+        ];
+        if let Some((_, why)) = others.into_iter().find(|it| it.0) {
+            return Some(Staleness::Other(why));
+        }
+        if self.lag.is_behind(now) {
+            return Some(Staleness::Behind);
+        }
+        let age_ms = |as_of: Option<Millis>| as_of.map(|at| now.saturating_sub(at));
+        if let Some(peer) = currency.overdue(&self.neighbours, links, now).next() {
+            return Some(Staleness::Peer { peer, age_ms: age_ms(currency.as_of(peer)) });
+        }
+        let (node, contact, as_of) = reports.ages.too_old(now).filter(|_| is_linked)?;
+        let mut ledgers = state.tree.shape.ledgers_under(node);
+        let first = ledgers.next().unwrap_or(LedgerId(0));
+        let ledgers = [first, ledgers.last().unwrap_or(first)];
+        Some(Staleness::Totals { ledgers, contact, age_ms: age_ms(as_of) })
+    }
+
+    /// Whether it is a straggler that has fallen behind its peers. Its shell should then take few syncs: it has no
+    /// current list for them, and no edge in the cluster is current while their writes wait here.
+    pub fn is_swamped(&self, now: Millis) -> bool {
+        self.links.straggling.is_on()
+            && self.links.is_slow()
+            && self.unproven_since(now).is_some_and(|at| at + LATE_EVIDENCE_MS <= now)
+    }
+
+    /// The age of its best evidence about a mate. If even that is old, the delay is probably its own.
+    pub(super) fn mates_age_ms(&self, now: Millis) -> Millis {
+        let Self { currency, neighbours, links, .. } = self;
+        let is_settled = |&mate: &EdgeId| links.is_alive(mate, now) && !links.is_healing(mate, now);
+        let mates = neighbours.mates.iter().copied().filter(is_settled);
+        mates.filter_map(|it| currency.as_of(it)).max().map_or(0, |at| now.saturating_sub(at))
     }
 
     /// Since when it may have lacked what a live peer has. Its reports are no newer than that.
     pub(super) fn unproven_since(&self, now: Millis) -> Option<Millis> {
         let Self { currency, neighbours, links, .. } = self;
-        let as_of = |peer| currency.peers.get(&peer).and_then(|it| it.as_of.max(it.silent_at));
+        let as_of = |peer| currency.as_of(peer);
         let is_alive = |&peer: &EdgeId| links.is_alive(peer, now);
         let mates = neighbours.mates.iter().copied().filter(is_alive);
         let mates = mates.map(|mate| as_of(mate).unwrap_or(0));
@@ -101,13 +203,16 @@ impl Edge {
 
     pub(super) fn lead_over(&self, peer: EdgeId, now: Millis) -> Lead {
         let edits = self.links.confirmations.unconfirmed_edits(peer, self.state.edits.seen());
+        let owed = match self.state.tree.owes_levels(peer) {
+            true => Owed::UNDATED,
+            false => self.state.ledgers.owed_to(peer, &self.links, now),
+        };
         Lead {
             heard_ago_ms: self.links.heard_ago_ms(peer, now),
             edits: Some(edits).filter(|it| it.runs().len() <= NAMED_RUNS_MAX),
-            updates_ms: match self.state.tree.owes_levels(peer) {
-                true => Millis::MAX,
-                false => self.state.ledgers.backlog_age_max_ms(peer, &self.links, now),
-            },
+            updates_ms: owed.age_ms,
+            batches: owed.named,
+            unnamed_ms: owed.unnamed_age_ms,
         }
     }
 
@@ -118,6 +223,12 @@ impl Edge {
             return;
         };
         let (heard_ago_ms, mut updates_ms) = (lead.heard_ago_ms, lead.updates_ms);
+        // Devices are not sent a batch until an answer has shown that it has a second copy.
+        let is_in_lists =
+            |&id: &BatchId| self.state.ledgers.has(id) && !self.state.ledgers.withholds(id);
+        if !lead.batches.is_empty() && lead.batches.iter().all(is_in_lists) {
+            updates_ms = lead.unnamed_ms;
+        }
         if updates_ms > 0
             && hello.totals_digest.is_some()
             && hello.totals_digest == self.reports.digest(from, &mut self.state.tree, now)
@@ -180,6 +291,13 @@ impl Currency {
         self.began_at.is_none_or(|at| now < at + wait_ms)
     }
 
+    /// Must come in each turn. Says whether totals have only just become too old, so that the next report will probably do.
+    pub fn has_just_lapsed(&mut self, staleness: Option<Staleness>, now: Millis) -> bool {
+        self.current_at = staleness.is_none().then_some(now).or(self.current_at);
+        matches!(staleness, Some(Staleness::Totals { .. }))
+            && self.current_at.is_some_and(|at| now < at + ROUND_MS)
+    }
+
     /// Believes the hellos whose edits are all `published`. Says whether that may make the edge current,
     /// in which case no count may go on waiting to be shown.
     pub fn poll(&mut self, published: &DotSet, now: Millis) -> bool {
@@ -195,6 +313,11 @@ impl Currency {
         has_caught_up
     }
 
+    /// This edge has all that `peer` had then, or found it silent then.
+    fn as_of(&self, peer: EdgeId) -> Option<Millis> {
+        self.peers.get(&peer).and_then(|it| it.as_of.max(it.silent_at))
+    }
+
     /// The edges about which it needs recent evidence, and has none.
     fn overdue(
         &self,
@@ -204,9 +327,13 @@ impl Currency {
     ) -> impl Iterator<Item = EdgeId> {
         let contacts = neighbours.siblings.iter().filter_map(|sibling| sibling.contact);
         let guests = neighbours.guests.iter().copied().filter(move |&it| links.is_alive(it, now));
-        neighbours.members.iter().copied().chain(contacts).chain(guests).filter(move |peer| {
-            !is_recent(self.peers.get(peer).and_then(|it| it.as_of.max(it.silent_at)), now)
-        })
+        neighbours
+            .members
+            .iter()
+            .copied()
+            .chain(contacts)
+            .chain(guests)
+            .filter(move |&peer| !is_recent(self.as_of(peer), now))
     }
 }
 

@@ -19,16 +19,19 @@ impl Edge {
         from: EdgeId,
         message: Bytes,
     ) {
+        let waited_ms = std::mem::take(&mut self.next_waited_ms);
         if self.is_replaced() {
             return;
         }
+        self.state.edits.merge_logged();
         self.links.note_delay(now.saturating_sub(self.next_timer), now);
-        let handled = self.decode(message.clone()).and_then(|envelope| {
+        let handled = self.decode(message.clone()).and_then(|mut envelope| {
             *match envelope.message.is_batches() {
                 true => &mut self.counts.batch_bytes_in,
                 false => &mut self.counts.gossip_bytes_in,
             } += message.len() as u64;
-            if let Message::Hello(hello) = &envelope.message {
+            if let Message::Hello(hello) = &mut envelope.message {
+                hello.watches.iter_mut().for_each(|watch| watch.note_wait(waited_ms));
                 self.note_progress(from, hello, now);
             }
             if self.outage.is_on() {
@@ -38,7 +41,8 @@ impl Edge {
                 self.early.keep(self.links.era(), from, message.clone(), now);
             }
             if from != self.identity.seat {
-                self.links.hear_places(from, &envelope, message.len(), now);
+                let came_at = now.saturating_sub(waited_ms);
+                self.links.hear_places(from, &envelope, message.len(), came_at, now);
                 self.dispatch(now, disk, from, envelope)
             } else {
                 Err(WireError::Malformed)
@@ -60,10 +64,18 @@ impl Edge {
         Ok(envelope)
     }
 
-    /// Tells it that the message which comes next has waited this long in its shell.
-    pub fn note_delay(&mut self, now: Millis, waited_ms: Millis) {
+    /// Tells it that the message which comes next has waited this long in its shell. Evidence is dated by
+    /// arrivals, so that a long queue here does not make what this edge says seem old.
+    pub fn note_wait(&mut self, now: Millis, waited_ms: Millis) {
+        self.next_waited_ms = waited_ms;
+        self.note_delay(now, waited_ms);
+    }
+
+    /// Something is being done `waited_ms` after it was due.
+    pub(super) fn note_delay(&mut self, now: Millis, waited_ms: Millis) {
         self.lag.note_delay(waited_ms, now);
         self.links.note_delay(waited_ms, now);
+        self.shedding.note_wait(waited_ms, now);
     }
 
     pub(super) fn dispatch(
@@ -158,6 +170,12 @@ impl Edge {
         match &message {
             Message::Hello(hello) => self.weigh_hello(from, hello, now),
             _ => self.currency.note_message(from),
+        }
+        // Only now, or a peer whose messages are dropped would pass for silent, and be excused.
+        if message.is_new_work() && self.shedding.drops(self.neighbours.mates.contains(&from), now)
+        {
+            *self.counts.events.entry("messages_shed").or_default() += 1;
+            return Ok(());
         }
         self.catch_up.gathered.set_disks(self.state.roll_call.disks());
         let io = &mut Io { now, disk, links: &mut self.links, counts: &mut self.counts };

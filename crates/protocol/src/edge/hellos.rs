@@ -39,6 +39,7 @@ impl Edge {
             backlog_age_ms: self.state.ledgers.backlog_age_ms(to, &self.links, now),
             date_votes: self.clocks.report(now),
             is_backlogged: self.lag.lacks_old_writes(now),
+            is_straggling: self.links.straggling.is_on(),
             lead: Some(self.lead_over(to, now)),
         };
         if hello.watches.iter().any(Watch::is_new) {
@@ -52,6 +53,7 @@ impl Edge {
         let has_just_started = now < self.opened_at + SILENCE_MS;
         self.silences.on_round(has_just_started, &self.neighbours, &self.links, now);
         self.neighbours.choose(&self.links, now);
+        self.neighbours.seek_prompt_contacts(&self.links, now);
         self.neighbours.choose_second_contacts(
             &self.silences,
             &self.reports.ages,

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use driftwood_flow::Author;
+use driftwood_flow::{Author, Key, RelationId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -40,6 +40,17 @@ pub(super) struct Identity {
     /// Its disk was sound in the tenure just before, and came here with its witness.
     #[serde(skip)]
     pub has_only_moved: bool,
+    #[serde(skip)]
+    pub row_times: RowTimes,
+}
+
+/// The times that this run has given to rows whose writes may still wait for their adds, and so not show.
+/// The next write of such a key must be later, or two inserts would have one name.
+#[derive(Clone, Default)]
+pub(super) struct RowTimes {
+    pub by_key: BTreeMap<(RelationId, Key), u64>,
+    /// Those that show are dropped once there are more than this many.
+    pub sweep_above: usize,
 }
 
 /// The edge's own writer: its number, its ledger, and how far it has come.
@@ -51,6 +62,13 @@ pub(super) struct Stream {
 }
 
 impl Identity {
+    /// The name under which the next stamp inserts rows of device tables. A delete of one insert takes the earlier
+    /// ones of its name. So a stamp that is not `in_order`, but may be committed after later ones, has its own.
+    pub fn inserter(&self, in_order: bool) -> u32 {
+        let stamp = (!in_order).then_some(&self.author);
+        xxh3_64(&stored::encode(&(self.seat, self.process, stamp))) as u32
+    }
+
     /// Also says whether the disk incarnation carries on.
     pub fn open(
         charter: &Charter,
@@ -71,6 +89,7 @@ impl Identity {
             catching_up: true,
             may_vote: false,
             has_only_moved: false,
+            row_times: RowTimes::default(),
         };
         let stored = disk.get(&Space::Edge.key(&[])).map(|record| stored::decode::<Self>(&record));
         match stored.transpose().map_err(|_| OpenError::Damaged("identity"))? {
@@ -132,9 +151,22 @@ impl Identity {
 
 impl Edge {
     /// Lets a process that opens its edge again, as after a failed commit, go on under the same names.
-    /// `id` must be random, and never stored. Call it before the first request.
+    /// `id` must be random, and never stored. Call it before the first request, and then [`Self::resume_author`].
     pub fn set_process(&mut self, id: u128) {
         // A disk that was not vouched for may have lost count of this very process's names.
         self.identity.process = id ^ self.identity.disk_incarnation;
+    }
+
+    /// What mints the dots of its clients' edits. Those of prepared writes are not on its disk.
+    pub fn author(&self) -> &Author {
+        &self.identity.author
+    }
+
+    /// Goes on from the [`Self::author`] of the last edge that this process had open.
+    pub fn resume_author(&mut self, author: &Author) {
+        if author.id() == self.identity.process {
+            self.identity.take_own_names();
+            self.identity.author = author.clone();
+        }
     }
 }

@@ -231,6 +231,8 @@ pub(super) struct Hello {
     pub backlog_age_ms: u64,
     /// The sender [lacks old writes](super::lag), so others should report its totals.
     pub is_backlogged: bool,
+    /// The sender is a [straggler](super::links::Straggling).
+    pub is_straggling: bool,
     pub lead: Option<Lead>,
     pub date_votes: Vec<super::days::DateVotes>,
 }
@@ -431,5 +433,10 @@ impl Message {
             || matches!(self, Self::KeepTotals(..) | Self::KeepBounds(..) | Self::TotalsKept(_))
             || matches!(self, Self::SpoolAsk(_) | Self::SpoolPage(_))
             || matches!(self, Self::Piece(Piece { topic: Topic::Offer(_) | Topic::Spool(_), .. }))
+    }
+
+    /// Whether it asks for work on behalf of a device, and its sender tries again or elsewhere if no answer comes.
+    pub fn is_new_work(&self) -> bool {
+        matches!(self, Self::Offer(..) | Self::Lookup(LookupMessage::Ask { .. }))
     }
 }

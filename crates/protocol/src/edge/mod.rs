@@ -34,6 +34,7 @@ mod repair;
 mod request;
 mod restoring;
 mod roll_call;
+mod shedding;
 mod spool;
 mod state;
 mod status;
@@ -50,6 +51,7 @@ use amendments::Amendments;
 use catch_up::CatchUp;
 use clients::{Clients, Unjudged};
 use currency::Currency;
+pub use currency::Staleness;
 use driftwood_flow::{
     App, Changes, Claims, Definition, Key, LargeJoin, RelationId, Replica, SliceWatch,
 };
@@ -76,6 +78,7 @@ use repair::Repairs;
 pub use request::{Caller, Durability, Output, Request, RequestId, Response, Stamp, Write};
 pub use restoring::{Salvage, Stranded, copy_ledger};
 use roll_call::RollCall;
+use shedding::Shedding;
 use state::State;
 pub use status::{LedgerStatus, Status};
 pub(crate) use tree::{Entries, Node};
@@ -108,6 +111,7 @@ pub struct Edge {
     put_off: PutOff,
     waiting: Waiting,
     lag: Lag,
+    shedding: Shedding,
     currency: Currency,
     outage: Outage,
     clients: Clients,
@@ -121,6 +125,8 @@ pub struct Edge {
     opened_at: Millis,
     hello_at: Millis,
     next_timer: Millis,
+    /// How long the next message has waited in the shell.
+    next_waited_ms: Millis,
 }
 
 #[derive(Default)]
@@ -234,6 +240,7 @@ impl Edge {
             put_off: PutOff::default(),
             waiting: Waiting::default(),
             lag: Lag::new(now),
+            shedding: Shedding::default(),
             currency: Currency::default(),
             outage: Outage::default(),
             clients: Clients::open(disk, now)?,
@@ -246,6 +253,7 @@ impl Edge {
             opened_at: now,
             hello_at: now,
             next_timer: now,
+            next_waited_ms: 0,
         };
         edge.repairs.begin_era(now);
         edge.take_charter(&given, now, disk);
@@ -269,6 +277,7 @@ impl Edge {
         id: RequestId,
         request: Request,
     ) {
+        self.state.edits.merge_logged();
         let request = match request {
             Request::Under(app, request) if app == self.replica().app().digest() => *request,
             request => request,
@@ -284,7 +293,9 @@ impl Edge {
                 Some(Ok(Response::Amended(self.testify().into())))
             }
             Request::StopWaiting => Some(self.stop_waiting(disk)),
-            _ => self.is_retired().then_some(Err(Refusal::Departed)),
+            _ if self.is_retired() => Some(Err(Refusal::Departed)),
+            Request::Sync(_, sync) if !sync.downloads.is_empty() => self.turn_away(now).map(Err),
+            _ => None,
         };
         if let Some(response) = response {
             return self.clients.settle(id, response, now);

@@ -109,8 +109,7 @@ impl Edge {
             hears_no_member: false,
             is_cut_off: true,
             is_behind: self.is_behind(),
-            is_running_late: false,
-            is_starting: false,
+            expects_evidence: false,
             may_be_stale: true,
         };
         let Self { identity, catch_up, state, clients, links, counts, .. } = self;

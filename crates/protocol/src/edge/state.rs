@@ -39,7 +39,7 @@ impl State {
     pub fn extent(&self) -> Extent {
         let totals =
             self.tree.sum() + self.tree.closed_sum() + u128::from(self.tree.overlay_changes());
-        Extent { edits: self.edits.logged_count(), totals }
+        Extent { edits: self.edits.change_count(), totals }
     }
 
     /// Names all that reads see now.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use driftwood_flow::LargeJoin;
 
-use super::{Edge, Millis, RepairWait};
+use super::{Edge, Millis, RepairWait, Staleness};
 use crate::{Cell, EdgeId, LedgerId, WriterId, export::ExportStatus};
 
 /// How an edge is doing.
@@ -18,6 +18,8 @@ pub struct Status {
     pub waits_for: Vec<EdgeId>,
     /// Whether it knows that it missed writes while its disk had failed, or cannot keep up.
     pub is_behind: bool,
+    /// Why it is not current.
+    pub staleness: Option<Staleness>,
     /// The edges that it gossips with, and whether each answers.
     pub links: Vec<(EdgeId, bool)>,
     /// The ledgers that it keeps.
@@ -156,6 +158,7 @@ impl Edge {
                 false => Vec::new(),
             },
             is_behind: self.is_behind() || self.lacks_old_writes(now),
+            staleness: self.staleness(now),
             links: links.into_iter().map(|edge| (edge, self.links.is_alive(edge, now))).collect(),
             carried_batches: batches - ledgers.iter().map(|l| l.unfolded_batches).sum::<usize>(),
             large_joins: self.state.edits.large_joins(),

@@ -1,11 +1,11 @@
 //! One turn of an edge, as named phases. The shell commits after it, and then acts on its outputs.
 
 use super::{
-    Counts, Edge, Io, Links, Millis, Output, State,
+    Counts, Edge, Io, Links, Millis, Output, Staleness, State,
     clients::{Freshness, Unjudged},
     ledger::Standpoint,
     tree::Step,
-    tuning::{DOZING_POLL_MS, PACKET_GAP_MAX_MS, ROUND_MS, SILENCE_MS},
+    tuning::{DOZING_POLL_MS, PACKET_GAP_MAX_MS, SILENCE_MS},
 };
 use crate::Storage;
 
@@ -23,7 +23,9 @@ impl Edge {
         if self.outage.is_on() {
             return self.flush_in_outage(now, disk);
         }
+        self.state.edits.merge_logged();
         self.note_delay(now, now.saturating_sub(self.next_timer));
+        self.shedding.end_turn(now);
         for (from, message) in self.early.take(self.links.era(), now) {
             self.handle_message(now, disk, from, message);
         }
@@ -67,9 +69,11 @@ impl Edge {
     pub fn doze_ms(&self, now: Millis) -> Millis {
         let is_in_a_hurry = self.clients.has_deadlines()
             || self.identity.catching_up
-            || self.reports.next_timer().is_some()
             || now < self.opened_at + SILENCE_MS;
-        if self.neighbours.are_many() && !is_in_a_hurry { ROUND_MS } else { 0 }
+        match self.neighbours.are_many() && !is_in_a_hurry {
+            true => self.reports.doze_ms(&self.state.tree, now),
+            false => 0,
+        }
     }
 
     /// Whether it has more links than in any small cluster.
@@ -112,6 +116,8 @@ impl Edge {
         self.state.ledgers.date_arrivals(is_new_round, now);
         if is_new_round {
             let delay_ms = self.lag.note_round();
+            let mates_age_ms = self.mates_age_ms(now);
+            self.links.straggling.on_round(delay_ms, mates_age_ms);
             self.links.on_round(delay_ms, now);
             self.currency.on_round(delay_ms, &self.neighbours, now);
             let io = &mut Io { now, disk: *disk, links: &mut self.links, counts: &mut self.counts };
@@ -157,7 +163,7 @@ impl Edge {
         ledgers.merge_lone(|it| self.identity.writes_as(it), tree, io);
     }
 
-    /// Does the same whenever a wave of reports reaches another level of the tree.
+    /// Does the same whenever a wave of reports reaches another level of the tree, or a report its deadline.
     fn follow_wave(&mut self, turn: &mut Turn) {
         let State { tree, views, .. } = &mut self.state;
         let is_late = self.links.patience_ms() > 0;
@@ -227,7 +233,6 @@ impl Edge {
         let io = &mut turn.io(&mut self.links, &mut self.counts);
         clients.resume(has_departed, identity, catch_up, state, io);
         if is_new_round {
-            clients.on_round();
             let awaited = clients.awaited_batches();
             let is_needed = |id| state.ledgers.holds(id) || awaited.contains(&id);
             io.links.confirmations.retain_batches(is_needed);
@@ -253,6 +258,9 @@ impl Edge {
         }
         if sweeps {
             edits.sweep_rows(self.identity.seat, io);
+        }
+        for (peer, answer) in edits.unasked_answers(io) {
+            ledgers.send_edits(peer, answer, io);
         }
         edits.poll(&self.neighbours, io);
         ledgers.end_recovery_logs(roll_call, io);
@@ -312,22 +320,30 @@ impl Edge {
     /// Answers the requests that are ready, or out of time.
     fn reply(&mut self, has_missed_writes: bool, turn: &mut Turn) -> Vec<Output> {
         let (now, is_cut_off) = (turn.now, self.is_cut_off(turn.now));
-        let may_be_stale = !self.is_current(now);
-        let is_running_late = self.lag.is_running_late(now);
+        let staleness = self.staleness(now);
+        let may_be_stale = staleness.is_some();
+        let straggles = self.links.straggling.is_on().then_some("rounds_straggling");
         let is_behind = has_missed_writes || self.cannot_keep_up(now);
         let Self { identity, state, neighbours, catch_up, clients, .. } = self;
         let is_starting = may_be_stale && self.currency.is_starting(&self.links, now);
+        // A crowd that waited here would be answered all at once, by an edge that has a backlog to take.
+        let is_behind = is_behind || is_starting && clients.has_a_crowd_waiting();
+        // To wait a moment costs nothing, and is better than to make do.
+        let has_just_lapsed = self.currency.has_just_lapsed(staleness, now);
+        // Otherwise a new round would end that wait.
+        if turn.is_new_round && !has_just_lapsed {
+            clients.allow_more_retries();
+        }
+        let expects_evidence = is_starting || has_just_lapsed && !clients.allows_retries();
         let hears_no_member = self.opened_at + SILENCE_MS <= now
             && !neighbours.members.iter().any(|&member| self.links.is_heard(member, now));
-        let freshness = Freshness {
-            is_cut_off,
-            hears_no_member,
-            is_behind,
-            is_starting,
-            may_be_stale,
-            is_running_late,
-        };
+        let freshness =
+            Freshness { is_cut_off, hears_no_member, is_behind, expects_evidence, may_be_stale };
+        let is_new_round = turn.is_new_round;
         let io = &mut turn.io(&mut self.links, &mut self.counts);
+        if is_new_round {
+            staleness.map(Staleness::event).into_iter().chain(straggles).for_each(|it| io.note(it));
+        }
         clients.answer(freshness, identity, catch_up, state, io)
     }
 
@@ -369,11 +385,11 @@ impl Edge {
             || ledgers.has_deadlines()
             || !self.is_retired() && roll_call.has_deadlines();
         let timers = [
-            self.clients.has_ready().then_some(now),
+            (self.clients.has_ready() || edits.has_unmerged()).then_some(now),
             must_poll
                 .then(|| now + self.links.poll_ms().max(DOZING_POLL_MS.min(self.doze_ms(now)))),
             views.next_timer(ledgers),
-            self.reports.next_timer(),
+            self.reports.next_timer(&self.state.tree, now),
         ];
         timers.into_iter().flatten().fold(self.hello_at, Millis::min)
     }

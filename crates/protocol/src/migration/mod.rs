@@ -11,8 +11,8 @@
 //! A view's edition and an application's digest are stored too, so the plans that they hash must stay.
 //!
 //! Folders that versions 2, 3 and 6 to 10 really wrote are in `crates/cli/tests/folders`. Every commit must open them,
-//! and the disks of versions 3 to 10 in `crates/fuzz/tests`. Versions 5 and 10 add records, which an earlier
-//! release would leave stale.
+//! and the disks of versions 3 to 11 in `crates/fuzz/tests`. Versions 5 and 10 add records, which an earlier
+//! release would leave stale. Version 12 has a new form of [`driftwood_lattice::RowState`], which reads the old one too.
 
 mod lost_totals;
 pub(crate) mod old_overlay;
@@ -29,7 +29,7 @@ use std::ops::RangeInclusive;
 use crate::{MemoryStorage, OpenError, Storage, device, download, storage::Space};
 
 /// The version of the records, and of the database that holds them.
-pub const STORAGE_VERSION: u32 = 11;
+pub const STORAGE_VERSION: u32 = 12;
 
 /// The versions that can be opened. 2 was the first to be released.
 pub const STORAGE_VERSIONS: RangeInclusive<u32> = 2..=STORAGE_VERSION;
@@ -78,9 +78,9 @@ pub fn version_by_records(claimed: u32, get: &dyn Fn(&[u8]) -> Option<Vec<u8>>) 
                 && migrate(version, &mut disk).is_ok()
                 && device::has_sound_record(&mut disk)
         };
-        // A later version would skip the steps after it.
+        // A later version would skip the steps after it, and would have written the copy.
         let others = (2..6).rev().chain(STORAGE_VERSIONS.rev());
-        return [claimed].into_iter().chain(others).find(fits).unwrap_or(claimed);
+        return [claimed.min(5)].into_iter().chain(others).find(fits).unwrap_or(claimed);
     }
     if matches!(claimed, 4 | 5) || get(&Space::Edge.key(&[])).is_none() {
         return claimed;

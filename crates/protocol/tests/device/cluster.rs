@@ -51,6 +51,8 @@ pub struct Cluster {
     pub sides: BTreeMap<u16, u16>,
     /// These edges do not run, and what is sent to them is lost.
     pub paused: BTreeSet<u16>,
+    /// This edge is paused once a turn has left it work to do at once.
+    pub pauses_when_due: Option<u16>,
     /// This edge gets no message that is longer than this.
     pub choked: Option<(u16, usize)>,
     /// This edge gets no message that could bring it an edit.
@@ -163,7 +165,16 @@ impl Cluster {
         due.retain(|seat| !self.paused.contains(seat));
         while let Some(seat) = due.pop_front() {
             let (edge, disk) = &mut self.edges[usize::from(seat)];
-            for output in edge.flush(self.now_ms, disk) {
+            let outputs = edge.flush(self.now_ms, disk);
+            if self
+                .pauses_when_due
+                .take_if(|it| *it == seat && edge.next_timer() <= self.now_ms)
+                .is_some()
+            {
+                self.paused.insert(seat);
+                due.retain(|it| *it != seat);
+            }
+            for output in outputs {
                 match output {
                     Output::Reply { response, .. } => self.replies.push(response),
                     Output::Send { to, .. } if self.paused.contains(&to.0) => {}

@@ -100,6 +100,7 @@ fn an_edge_that_was_paused_calls_no_list_current_until_it_has_what_it_missed() {
 
     cluster.paused.clear();
     assert!(!phone.sync(&mut cluster, 1).current);
+    assert_eq!(phone.ids("ads"), [1], "the first list is the one from before the pause");
     assert!(sync_until_current(&mut phone, &mut cluster, 1) < 4_000);
     assert_eq!(phone.ids("ads"), [2]);
 }

@@ -1,6 +1,7 @@
 //! The device's core against real edges, on storage in memory.
 
 mod backlog;
+mod bulk;
 mod cluster;
 mod crossing;
 mod currency;

@@ -210,10 +210,152 @@ fn an_edit_beats_what_it_has_seen_whatever_the_clocks_and_a_restored_phone_undoe
 }
 
 #[test]
-fn an_insert_that_has_not_seen_the_delete_is_reported_and_one_that_has_stands() {
+fn an_insert_that_no_delete_has_seen_stands_in_any_order_and_by_any_clock() {
+    for (clock_ms, is_first) in [(0, false), (0, true), (9000, false), (9000, true)] {
+        let (mut cluster, mut ada, mut bo) = two_with_a_form();
+        for _ in 0..40 {
+            ada.try_edit(2000, &[delete(1), insert(1, "draft"), insert(2, "draft")]).unwrap();
+            ada.try_edit(2000, &[delete(1), delete(2)]).unwrap();
+            ada.update(APP.clone());
+        }
+        bo.try_edit(clock_ms, &[insert(1, "again"), insert(2, "new")]).unwrap();
+        let mut order = [&mut ada, &mut bo];
+        order.rotate_left(is_first.into());
+        order.into_iter().for_each(|it| it.catch_up(&mut cluster, 0));
+        let expected = "red 1 again false; red 2 new false";
+        assert_eq!(cluster.settled("forms"), expected);
+        for phone in [&mut ada, &mut bo] {
+            phone.catch_up(&mut cluster, 1);
+            assert_eq!((&*phone.shows("forms"), phone.device.status().overruled), (expected, 0));
+        }
+    }
+}
+
+#[test]
+fn an_insert_that_shows_none_of_its_values_on_delivery_is_reported_and_no_other() {
     let (mut cluster, mut ada, mut bo) = two_with_a_form();
-    ada.edit(2000, delete(1));
+    ada.try_edit(9000, &[finish(1), insert(2, "later"), insert(3, "same")]).unwrap();
     ada.catch_up(&mut cluster, 0);
+    let inserts = [(1, "merged"), (2, "lost"), (3, "same"), (4, "seen"), (5, "seen")];
+    bo.try_edit(2000, &inserts.map(|(form, note)| insert(form, note))).unwrap();
+    bo.lose_reply(&mut cluster, 0);
+    ada.catch_up(&mut cluster, 0);
+    ada.try_edit(0, &[insert(4, "replaced"), delete(5)]).unwrap();
+    ada.catch_up(&mut cluster, 0);
+    bo.catch_up(&mut cluster, 0);
+    let listed = bo.device.undelivered(&mut bo.disk, WriteId(0)).unwrap();
+    assert_eq!(Vec::from_iter(listed.into_iter().map(|it| it.key)), [red(2)]);
+    let rows = "red 1 merged true; red 2 later false; red 3 same false; red 4 replaced false";
+    assert_eq!(bo.shows("forms"), rows);
+}
+
+#[test]
+fn a_later_edit_outlives_any_number_of_inserts_that_have_not_seen_it() {
+    let (mut cluster, mut ada, mut bo) = two_with_a_form();
+    for _ in 0..40 {
+        ada.edit(2000, insert(1, "again"));
+        ada.sync(&mut cluster, 0);
+        cluster.edit(0, insert(1, "again"));
+    }
+    bo.edit(RowWrite::CLOCK_MS_MAX, finish(1));
+    bo.catch_up(&mut cluster, 1);
+    assert_eq!(cluster.settled("forms"), "red 1 again true");
+}
+
+#[test]
+fn a_device_that_cannot_read_its_key_overwrites_it_though_its_clock_goes_back() {
+    let app = file(&format!("{SQL} GRANT INSERT ON forms TO sensor;"));
+    let mut cluster = Cluster::running(app.clone(), 3, Tuning::default());
+    let mut sensor = Phone::built_with(app.clone(), "sensor", "sensor");
+    for (clock_ms, note) in [(9000, "first"), (5000, "second"), (1000, "third")] {
+        sensor.edit(clock_ms, insert(1, note));
+        sensor.drain(&mut cluster, 0);
+        sensor.update(app.clone());
+        assert_eq!(cluster.settled("forms"), format!("red 1 {note} false"));
+        if note == "second" {
+            cluster.edit(0, delete(1));
+        }
+    }
+}
+
+#[test]
+fn a_device_whose_new_token_cannot_read_a_deleted_key_inserts_it_again() {
+    let app = file(&format!("{SQL} GRANT INSERT ON forms TO sensor;"));
+    let mut cluster = Cluster::running(app.clone(), 3, Tuning::default());
+    let (mut ada, mut bo) = (worker("ada", "red"), worker("bo", "red"));
+    ada.update(app.clone());
+    bo.edit(9_000_000, insert(1, "fast"));
+    bo.catch_up(&mut cluster, 0);
+    ada.catch_up(&mut cluster, 0);
+    ada.edit(1000, insert(1, "first"));
+    ada.edit(1000, insert(2, "other"));
+    ada.drain(&mut cluster, 0);
+    [delete(1), delete(2)].into_iter().for_each(|edit| cluster.edit(0, edit));
+    ada.take_token("sensor", Claims::new("ada"));
+    assert!(ada.sync(&mut cluster, 0).denied);
+    ada.update(app);
+    ada.edit(2000, insert(1, "second"));
+    ada.drain(&mut cluster, 0);
+    assert_eq!(cluster.settled("forms"), "red 1 second false");
+}
+
+#[test]
+fn an_insert_that_waits_for_its_add_does_not_mix_with_the_next_at_its_edge() {
+    let app = file(&format!("{SQL} GRANT ALL ON stock TO operator;"));
+    let mut cluster = Cluster::running(app.clone(), 6, Tuning::default());
+    // Edge 3 cannot get its own ledger's past, so it writes to one that it does not keep.
+    cluster.paused.extend([4, 5]);
+    cluster.wipe_with(3, app);
+    cluster.run(10_000);
+    cluster.try_ask(3, Request::StopWaiting).unwrap();
+    let add = Write::Tally(id("stock"), 1.into(), TallyOp::Add(1));
+    let row = Row::new(["red".into(), 1.into(), "a".into(), true.into()]);
+    let second = Write::Table(Edit::Insert { table: id("forms"), row });
+    let requests = [vec![Write::Table(insert(1, "z")), add], vec![second]]
+        .map(|it| (3, Request::Write(Caller::new("ops", "operator"), it, Durability::Saved)));
+    cluster.ask_at_once(requests).into_iter().for_each(|it| _ = it.unwrap());
+    cluster.paused.clear();
+    assert_eq!(["forms", "stock"].map(|it| cluster.settled(it)), ["red 1 a true", "1 1"]);
+}
+
+#[test]
+fn a_prepared_insert_outlives_the_delete_of_one_that_its_edge_made_later() {
+    let (mut cluster, ops) = (cluster(3), || Caller::new("ops", "operator"));
+    cluster.run(3000);
+    let prepare = Request::Prepare(ops(), vec![Write::Table(insert(1, "prepared"))]);
+    let Ok(driftwood_protocol::Response::Prepared(stamp)) = cluster.try_ask(0, prepare) else {
+        panic!("it has not been prepared")
+    };
+    [insert(1, "later"), delete(1)].into_iter().for_each(|edit| cluster.edit(0, edit));
+    cluster.try_ask(0, Request::Commit(stamp, Durability::Safe)).unwrap();
+    assert_eq!(cluster.settled("forms"), "red 1 prepared false");
+}
+
+#[test]
+fn a_like_insert_of_the_same_moment_is_not_taken_for_a_retry() {
+    let (mut cluster, mut ada, mut bo) = two_with_a_form();
+    ada.try_edit(2000, &[insert(2, "same"), delete(2)]).unwrap();
+    bo.edit(2000, insert(2, "same"));
+    [ada, bo].iter_mut().for_each(|it| it.catch_up(&mut cluster, 0));
+    cluster.cut_off.insert(2);
+    for (seat, edit) in [(0, insert(3, "same")), (0, delete(3)), (2, insert(3, "same"))] {
+        let caller = Caller::new("ops", "operator");
+        let request = Request::Write(caller, vec![Write::Table(edit)], Durability::Saved);
+        cluster.try_ask(seat, request).unwrap();
+    }
+    assert_eq!(cluster.settled("forms"), "red 1 leak false; red 2 same false; red 3 same false");
+}
+
+#[test]
+fn an_insert_that_is_older_than_all_that_its_row_remembers_is_reported() {
+    let (mut cluster, mut ada, mut bo) = two_with_a_form();
+    ada.edit(20_000, delete(1));
+    ada.catch_up(&mut cluster, 0);
+    for other in 0..RowState::<Value>::INSERTERS_MAX {
+        let mut other = worker(&other.to_string(), "red");
+        other.try_edit(20_000, &[insert(1, "busy"), delete(1)]).unwrap();
+        other.sync(&mut cluster, 0);
+    }
     let write = bo.edit(9000, insert(1, "again"));
     bo.catch_up(&mut cluster, 1);
     bo.update(APP.clone());

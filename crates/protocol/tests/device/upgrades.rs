@@ -711,3 +711,44 @@ fn an_edge_that_lacks_the_phones_file_calls_no_list_current() {
     assert!(phone.sync(&mut cluster, 2).current);
     assert!(phone.device.holder().read(fresh).unwrap().iter().any(|row| row[0] == 77.into()));
 }
+
+/// Such a game would apply a changed view, such as a `SUM` in place of a `MAX`, to what it holds.
+#[test]
+fn a_game_of_c662031f_is_sent_every_key_and_exact_counts_but_no_more_of_a_limit() {
+    let priced = "c.id FROM campaigns c LEFT JOIN clicks k ON k.campaign = c.id WHERE k.count * 2 < c.cap * 100";
+    let sliced = "MAX(count) FROM clicks WHERE campaign > 0 AND auth.uid() <> 'x'";
+    for (query, narrow, wide) in [
+        ("MAX(count) FROM clicks", [0, 7], [5, 7]),
+        (sliced, [0, 7], [5, 7]),
+        (priced, [0, 0], [5, 7]),
+        ("count FROM clicks ORDER BY count DESC LIMIT 1", [0, 7], [0, 7]),
+    ] {
+        let view = format!("CREATE VIEW v AS SELECT {query}; GRANT SELECT ON v TO phone;");
+        let (app, mut cluster) =
+            (file("", "", &[CLICKS, &view].concat()), Cluster::with_campaigns());
+        let [clicks, view] = ["clicks", "v"].map(|name| app.find(name).unwrap());
+        cluster.apply(0, app.clone());
+        cluster.write(0, Write::Tally(clicks, 2.into(), TallyOp::Add(7)));
+        cluster.run(5_000);
+        cluster.write(0, Write::Tally(clicks, 1.into(), TallyOp::Add(5)));
+        cluster.run(5_000);
+        let mut phone = Phone::built_with(app.clone(), "a", "phone");
+        phone.device.subscribe(&mut phone.disk, view).unwrap();
+        let held =
+            |phone: &Phone| [1, 2].map(|it| phone.device.holder().level(clicks, &it.into()).up);
+        assert!(is_whole(phone.sync(&mut cluster, 0)));
+        assert_eq!(held(&phone), narrow, "{query}");
+
+        let mut session = phone.device.begin_sync();
+        while session.outcome().is_none() {
+            let mut exchange = phone.request(&session);
+            let features = &mut exchange.request.sdk.features;
+            *features = features.without(proto::Feature::NarrowTalliesV1);
+            let reply = cluster.sync(0, phone.identity.caller(), &exchange.request);
+            let Phone { device, disk, .. } = &mut phone;
+            device.receive(cluster.now_ms, disk, &mut session, &exchange, &reply).unwrap();
+        }
+        assert!(is_whole(session.outcome().unwrap()));
+        assert_eq!(held(&phone), wide, "{query}");
+    }
+}

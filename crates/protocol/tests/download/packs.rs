@@ -369,6 +369,24 @@ fn a_pack_is_retired_half_a_minute_after_a_row_has_left_and_not_otherwise() {
 }
 
 #[test]
+fn in_a_crowd_packs_are_made_again_before_they_retire_and_never_two_at_once() {
+    let (mut network, phone) = away(7);
+    let requests = [phone.request(), Phone::new(&pinecrest(), *ADS).request()];
+    let made_for_both = |edge: &mut Edge| {
+        requests.iter().for_each(|request| _ = edge.publisher.answer_with_pack(request));
+        edge.publisher.take_packs().len()
+    };
+    assert_eq!(made_for_both(&mut network.edges[0]), 2);
+    network.play(10);
+    let mut made = Vec::new();
+    for _ in 0..40 {
+        network.edges[0].publisher.on_round();
+        made.extend((0..100).map(|_| made_for_both(&mut network.edges[0])).filter(|&it| it > 0));
+    }
+    assert_eq!(made, [1, 1]);
+}
+
+#[test]
 #[should_panic(expected = "a new phone gets the bytes of rows that have left")]
 fn known_issue_a_pack_is_handed_out_after_a_row_has_left() {
     let (mut network, _) = away(7);

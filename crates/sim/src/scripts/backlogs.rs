@@ -9,6 +9,11 @@ const BATCHES: u64 = 200;
 const KEYS: u64 = 20_000;
 const KEYS_PER_BATCH: u64 = 1000;
 
+pub(super) fn impression(key: u64) -> Update {
+    let key = key.cast_signed().into();
+    Update { cell: Cell { tally: relation("impressions"), lane: Lane::Up, key }, amount: 1 }
+}
+
 impl World {
     /// Gives `edge` a batch from each of many phones, each in a turn of its own. They share their keys.
     fn pile_up_at(&mut self, edge: EdgeId) -> Result<()> {
@@ -30,11 +35,18 @@ impl World {
 
     /// Sends a new phone's batch, and does not wait for the reply.
     fn upload_at(&mut self, edge: EdgeId, nonce: u64) {
-        let updates = Vec::from_iter((0..KEYS_PER_BATCH).map(|place| {
-            let key = ((nonce * 997 + place * 19) % KEYS).cast_signed().into();
-            let cell = Cell { tally: relation("impressions"), lane: Lane::Up, key };
-            Update { cell, amount: 1 }
-        }));
+        let keys = (0..KEYS_PER_BATCH).map(|place| (nonce * 997 + place * 19) % KEYS);
+        self.upload_keys_at(edge, nonce, keys);
+    }
+
+    /// The same with an impression for each of `keys`.
+    pub(super) fn upload_keys_at(
+        &mut self,
+        edge: EdgeId,
+        nonce: u64,
+        keys: impl Iterator<Item = u64>,
+    ) {
+        let updates = Vec::from_iter(keys.map(impression));
         let (base, version, downloads, unreflected, check, takes_packs, relay) = Default::default();
         let updates = Updates::pack(&updates).encode();
         let uploads = vec![Upload { ledger: LedgerId(0), nonce, base, updates, withdrawn: 0 }];

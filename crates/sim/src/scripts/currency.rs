@@ -359,9 +359,13 @@ fn counts_go_around_a_contact_that_misses_its_mates_and_many_others() -> Result<
 #[test]
 fn a_count_that_one_keeper_lacks_is_owed_in_five_seconds_in_a_tall_tree_too() -> Result<()> {
     for busy_totals in [0, Tuning::default().busy_totals] {
-        for phase_ms in (0..800).step_by(200) {
+        for (phase_ms, is_cut) in (0..800).step_by(200).flat_map(|it| [(it, false), (it, true)]) {
             let tuning = Tuning { fan_out: 2, busy_totals, ..Tuning::default() };
             let mut world = settled_with(15, tuning)?;
+            if is_cut {
+                // D has no way around A.
+                world.network.cut(&[(B, D), (D, B), (C, D), (D, C)]);
+            }
             world.watch_count(D, 0, E, 4000 + phase_ms)?;
             assert!(world.is_current(D));
             // D has the first ledger's totals from A, which gets its mates' hellos and not their batches.
@@ -370,7 +374,7 @@ fn a_count_that_one_keeper_lacks_is_owed_in_five_seconds_in_a_tall_tree_too() ->
             }
             world.add(B, 100);
             world.watch_count(D, 0, E, 5000)?;
-            assert_eq!(world.first_count(D), 0, "the script has gone astray");
+            assert!(world.first_count(D) == 0 || !is_cut, "the script has gone astray");
             world.watch_count(D, 100, E, 2000)?;
         }
     }

@@ -4,6 +4,7 @@
 use driftwood_protocol::{SyncReply, SyncRequest};
 
 use super::{
+    super::network::Capacity,
     slow::{campaigns, operator},
     *,
 };
@@ -81,13 +82,19 @@ fn every_list_is_current_without_faults() -> Result<()> {
 
 #[test]
 fn no_stale_list_is_current_just_after_a_split_and_each_side_soon_has_current_ones() -> Result<()> {
-    let (mut world, side) = (tall()?, every(2, 0));
-    world.cut_off(&side);
-    // Each writer has a mate on its side.
-    assert!(world.watch_lists(&every(6, 0), &side)? > 0, "no list was stale");
-    every(1, 0)
-        .into_iter()
-        .try_for_each(|edge| world.calls_lists_current(edge).map(|it| assert!(it)))
+    let long_links = Capacity { bytes_per_s: 100_000_000, latency_ms: 250 };
+    [None, Some(long_links)].into_par_iter().try_for_each(|capacity| {
+        let (mut world, side) = (tall()?, every(2, 0));
+        world.mix.capacity = capacity;
+        world.cut_off(&side);
+        // Each writer has a mate on its side.
+        let stale = world.watch_lists(&every(6, 0), &side)?;
+        // On short links, new contacts may report before any count is five seconds old.
+        assert!(stale > 0 || capacity.is_none(), "no list was stale");
+        every(1, 0)
+            .into_iter()
+            .try_for_each(|edge| world.calls_lists_current(edge).map(|it| assert!(it)))
+    })
 }
 
 #[test]

@@ -2,29 +2,33 @@
 //!
 //! Invariant: when it stops early, it says which lines were written, and none after them was, save
 //! for one batch that it reports as in doubt. It holds two batches at most: a file's next one is read
-//! while the last is being written.
+//! while the last is being written. It is stamped then too, if the two only insert rows, and share no key.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, HashSet, VecDeque},
     iter::Fuse,
+    ops::Range,
     panic::resume_unwind,
     process,
     sync::{
         Mutex, PoisonError,
         atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
     },
     thread,
 };
 
 use anyhow::{Context, Result, anyhow};
+use driftwood::flow::Type;
 use driftwood_client::{
     Client, Error,
-    api::{Durability, ErrorCode, Operation, RelationKind, WriteReply},
+    api::{Durability, ErrorCode, Operation, RelationKind, RelationSchema, WriteReply},
 };
 use driftwood_edge::signals;
 use indicatif::ProgressBar;
+use serde_json::value::{RawValue, to_raw_value};
 
-use super::input::Line;
+use super::{input::Line, unchanged};
 use crate::{operator::write::explain, text::counted};
 
 const BATCH_OPERATIONS: usize = 2000;
@@ -38,7 +42,8 @@ static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
 /// The operations of some whole lines, which are written together.
 #[derive(Default)]
 struct Batch {
-    ops: Vec<Operation>,
+    ops: Vec<Box<RawValue>>,
+    needs_order: bool,
     /// For each operation, the number of its line.
     line_numbers: Vec<usize>,
     line_count: usize,
@@ -48,13 +53,19 @@ struct Batch {
 /// A line that has been read, and not yet written.
 struct Unwritten {
     number: usize,
-    ops: Vec<Operation>,
+    /// Encoded as they are read, so that an edge does not wait for that.
+    ops: Vec<Box<RawValue>>,
+    needs_order: bool,
+    /// See [`inserted_key`].
+    key: Option<u128>,
     size_bytes: usize,
 }
 
 /// The input, of which some lines have been read.
 struct Queue<Lines> {
     lines: Fuse<Lines>,
+    /// See [`ordered_variables`].
+    ordered: BTreeMap<String, RelationSchema>,
     unwritten: VecDeque<Unwritten>,
     /// What is wrong with the line after those. It is reported when its batch is due.
     failure: Option<anyhow::Error>,
@@ -70,10 +81,11 @@ pub(super) fn write(
     progress: &ProgressBar,
 ) -> Result<Option<(usize, WriteReply)>> {
     let lines = lines.filter(|line| !line.as_ref().is_ok_and(|it| it.number <= skip));
-    let mut queue = Queue { lines: lines.fuse(), unwritten: VecDeque::new(), failure: None };
     let (mut written, mut lines_done, mut last) = (0, skip, None);
-    let mut bytes_max = BATCH_BYTES;
+    let (mut bytes_max, mut next_stamp) = (BATCH_BYTES, None);
     let ordered = ordered_variables(client).map_err(|error| stopped(&error.into(), skip))?;
+    let mut queue =
+        Queue { lines: lines.fuse(), ordered, unwritten: VecDeque::new(), failure: None };
     stop_between_batches(skip, progress.clone())?;
     // Only a file has a length. A pipe may stay silent, and that must not hold up a batch's outcome.
     let reads_ahead = progress.length().is_some_and(|bytes| bytes > 0);
@@ -82,20 +94,28 @@ pub(super) fn write(
         let batch = queue.next_batch(bytes_max);
         let mut noted = LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner);
         *noted = None;
-        let Batch { ops, line_numbers, line_count, size_bytes } = batch.map_err(stopped)?;
+        let Batch { ops, needs_order, line_numbers, line_count, size_bytes } =
+            batch.map_err(stopped)?;
         if IS_INTERRUPTED.load(Relaxed) {
             return Err(stopped(anyhow!("interrupted")));
         }
         let Some(&last_line) = line_numbers.last() else { break };
-        let outcome = thread::scope(|scope| {
-            let needs_order = ops.iter().any(|op| ordered.contains(op.variable()));
-            let write = if needs_order { Client::write_in_order } else { Client::write };
-            let client = &mut *client;
-            let writing = scope.spawn(move || write(client, ops, wait));
-            if reads_ahead {
-                queue.fill(line_count, bytes_max);
-            }
-            writing.join().unwrap_or_else(|panic| resume_unwind(panic))
+        let (stamp, seat, mut aside) = (next_stamp.take(), client.seat(), client.aside());
+        let (outcome, early_stamp) = thread::scope(|scope| {
+            let ((tell_stamped, is_stamped), client) = (mpsc::channel(), &mut *client);
+            let writing = scope.spawn(move || {
+                let stamp = stamp.map_or_else(|| client.prepare_encoded(&ops, needs_order), Ok)?;
+                _ = tell_stamped.send(());
+                client.commit_new(stamp, wait)
+            });
+            let stamps_ahead = reads_ahead && wait != Durability::Saved;
+            let next = stamps_ahead.then(|| queue.independent_batch(line_count, bytes_max));
+            // A stamp that is never committed leaves a gap in its edge's dots, so none follows a refusal,
+            // or a batch that is only saved.
+            let next = next.flatten().filter(|_| is_stamped.recv().is_ok());
+            // If this fails, the batch is stamped in its turn, and fails then.
+            let early_stamp = next.and_then(|it| aside.prepare_encoded(&it.ops, true).ok());
+            (writing.join().unwrap_or_else(|panic| resume_unwind(panic)), early_stamp)
         });
         // A proxy's limit is not known until it is met.
         let can_shrink = line_count > 1 && bytes_max > 0;
@@ -113,6 +133,8 @@ pub(super) fn write(
         // Once one batch is only saved, so is the whole, and the others need not wait.
         if reply.state == Durability::Saved {
             wait = Durability::Saved;
+        } else if client.seat() == seat {
+            next_stamp = early_stamp;
         }
         (written, lines_done) = (written + line_count, last_line);
         *noted = Some(lines_done);
@@ -126,10 +148,21 @@ pub(super) fn write(
 }
 
 /// The variables on which a write's effect depends on the earlier ones.
-fn ordered_variables(client: &mut Client) -> Result<BTreeSet<String>, Error> {
+fn ordered_variables(client: &mut Client) -> Result<BTreeMap<String, RelationSchema>, Error> {
     let relations = client.schema()?.relations.into_iter();
     let ordered = relations.filter(|it| matches!(it.kind, RelationKind::Table | RelationKind::Set));
-    Ok(ordered.map(|it| it.name).collect())
+    Ok(ordered.map(|it| (it.name.clone(), it)).collect())
+}
+
+/// The hash of a line's key, if the line only inserts a table's row, and every spelling of that key has this hash.
+fn inserted_key(ops: &[Operation], ordered: &BTreeMap<String, RelationSchema>) -> Option<u128> {
+    let [Operation::Insert { variable, row }] = ops else { return None };
+    let table = ordered.get(variable).filter(|it| it.kind == RelationKind::Table)?;
+    let key = &table.columns[..table.key_len];
+    let mut values = key.iter().map(|column| (column.ty, row.get(&column.name)));
+    let is_plain =
+        values.all(|(ty, value)| value.is_some_and(|it| it.is_string() || ty == Type::Int));
+    is_plain.then(|| unchanged::hash(key, row))
 }
 
 /// Has Ctrl-C, SIGTERM and SIGHUP wait for the open batch, and then say where to go on from. The
@@ -155,13 +188,27 @@ impl<Lines: Iterator<Item = Result<Line<Vec<Operation>>>>> Queue<Lines> {
             Some(end) => end,
             None => self.failure.take().map_or(Ok(self.unwritten.len()), Err)?,
         };
-        let mut batch = Batch { line_count, ..Batch::default() };
-        for line in self.unwritten.range(..line_count) {
+        Ok(self.batch(0..line_count))
+    }
+
+    /// Reads the batch that follows the first `line_count` lines, and gives it if its effect cannot depend on those.
+    fn independent_batch(&mut self, line_count: usize, bytes_max: usize) -> Option<Batch> {
+        let next = line_count..self.fill(line_count, bytes_max)?;
+        let keys: HashSet<_> =
+            self.unwritten.range(..line_count).map(|it| it.key).collect::<Option<_>>()?;
+        let is_other = |line: &Unwritten| line.key.is_some_and(|key| !keys.contains(&key));
+        self.unwritten.range(next.clone()).all(is_other).then(|| self.batch(next))
+    }
+
+    fn batch(&self, lines: Range<usize>) -> Batch {
+        let mut batch = Batch { line_count: lines.len(), ..Batch::default() };
+        for line in self.unwritten.range(lines) {
             batch.ops.extend_from_slice(&line.ops);
             batch.line_numbers.resize(batch.ops.len(), line.number);
+            batch.needs_order |= line.needs_order;
             batch.size_bytes += line.size_bytes;
         }
-        Ok(batch)
+        batch
     }
 
     /// Reads until the unwritten lines from `start` on fill a batch, and says where that ends.
@@ -183,9 +230,11 @@ impl<Lines: Iterator<Item = Result<Line<Vec<Operation>>>>> Queue<Lines> {
     fn read_line(&mut self) -> Result<()> {
         let Some(Line { number, content }) = self.lines.next().transpose()? else { return Ok(()) };
         let ops = content.with_context(|| format!("line {number}"))?;
-        let sizes = ops.iter().map(|op| serde_json::to_vec(op).map(|json| json.len()));
-        let size_bytes = sizes.sum::<Result<_, _>>()?;
-        self.unwritten.push_back(Unwritten { number, ops, size_bytes });
+        let needs_order = ops.iter().any(|op| self.ordered.contains_key(op.variable()));
+        let key = inserted_key(&ops, &self.ordered);
+        let ops = ops.iter().map(to_raw_value).collect::<Result<Vec<_>, _>>()?;
+        let size_bytes = ops.iter().map(|op| op.get().len()).sum();
+        self.unwritten.push_back(Unwritten { number, ops, needs_order, key, size_bytes });
         Ok(())
     }
 }

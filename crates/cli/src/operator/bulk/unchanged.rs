@@ -54,7 +54,7 @@ impl<'a> Present<'a> {
 }
 
 /// Equal for rows that the edge would store alike in these columns.
-fn hash(columns: &[ColumnSchema], row: &JsonRow) -> u128 {
+pub(super) fn hash(columns: &[ColumnSchema], row: &JsonRow) -> u128 {
     let mut bytes = Vec::new();
     for column in columns {
         let value = row.get(&column.name).unwrap_or(&column.default);

@@ -10,6 +10,7 @@ use crate::{
 };
 
 const SHOPS: &str = include_str!("../../../../../examples/shops/app.sql");
+const TARGETED_ADS: &str = include_str!("../../../../../examples/targeted-ads/app.sql");
 const WIDTHS_PX: [u32; 3] = [390, 768, 1440];
 
 /// How many points along the wires lie inside a node.
@@ -39,6 +40,7 @@ fn the_graph_fits_every_window_zooms_and_has_no_wire_behind_a_node() {
         let browser = Browser::with_width(&link(&desk), width);
         browser.click("nav a[href=\"#dataflow\"]");
         browser.sees("#graph", "withdraw");
+        browser.click("#fit");
         eventually(|| browser.shows_whole(".node"));
         assert!(browser.count("#graph path") >= 15 && browser.count("#graph path[d*=V]") > 0);
         assert_eq!(browser.evaluate(POINTS_BEHIND_NODES), 0);
@@ -52,7 +54,9 @@ fn the_graph_fits_every_window_zooms_and_has_no_wire_behind_a_node() {
         eventually(|| browser.shows_whole(".node"));
 
         browser.click("#focus option:nth-child(4)");
-        eventually(|| browser.count(".node.relation") == 3 && browser.shows_whole(".node"));
+        eventually(|| browser.count(".node.relation") == 3);
+        browser.evaluate("document.getElementById('fit').click()");
+        eventually(|| browser.shows_whole(".node"));
     }
 }
 
@@ -142,10 +146,58 @@ fn long_texts_and_operators_can_be_read_whole_and_next_keeps_the_focus() {
 
     browser.click("nav a[href=\"#dataflow\"]");
     browser.sees("#graph", "word 0");
-    browser.evaluate(&format!("{}[0].parentElement.focus()", clipped(".node code")));
-    assert_eq!(browser.count(".node:focus"), 1);
-    assert_eq!(
-        browser.evaluate(&format!("{}.length", clipped(".node:focus, .node:focus code"))),
-        0
+    assert_eq!(browser.evaluate(&format!("{}.length", clipped(".node, .node code"))), 0);
+}
+
+#[test]
+fn a_large_graph_opens_readable_with_no_box_clipped_or_over_another() {
+    let long = "a_view_with_a_name_that_is_far_too_long_for_one_line_of_its_box";
+    let desk = Desk::new(&format!("{TARGETED_ADS} CREATE VIEW {long} AS SELECT id FROM capped;"));
+    let _cluster = desk.up(1);
+    for width in WIDTHS_PX {
+        let browser = Browser::with_width(&link(&desk), width);
+        browser.click("nav a[href=\"#dataflow\"]");
+        browser.sees("#graph", "0 added/s");
+        let faults = browser.evaluate(
+            "[...document.querySelectorAll('.node')].flatMap((node, _, all) => {
+                const box = node.getBoundingClientRect();
+                const isClipped = (it) => it.scrollWidth > it.clientWidth + 1 || it.scrollHeight > it.clientHeight + 1;
+                const meets = (it) => it.left < box.right && it.right > box.left && it.top < box.bottom && it.bottom > box.top;
+                const faults = {
+                    clipped: [node, ...node.querySelectorAll('*')].some(isClipped),
+                    covered: all.some((it) => it !== node && meets(it.getBoundingClientRect())),
+                    small: box.width < 0.8 * node.offsetWidth,
+                };
+                return Object.keys(faults).filter((it) => faults[it]).map((it) => `${it}: ${node.innerText}`);
+            })",
+        );
+        assert_eq!(faults, json!([]));
+        assert_eq!(browser.evaluate(POINTS_BEHIND_NODES), 0);
+        browser.sees("#graph [href=\"#data/ads\"]", "sliced for each reader");
+    }
+}
+
+#[test]
+fn every_tone_has_the_contrast_that_small_text_needs() {
+    let desk = Desk::new(PINECREST);
+    let _cluster = desk.up(1);
+    let browser = Browser::open(&link(&desk));
+    browser.sees("#verdict", "All is well");
+    // By the formula of WCAG 2. A canvas turns any colour into its channels.
+    let faint = browser.evaluate(
+        "['light', 'dark'].flatMap((scheme) => ['good', 'busy', 'warn', 'bad'].filter((tone) => {
+            const badge = document.body.appendChild(document.createElement('span'));
+            Object.assign(badge, { className: `badge ${tone}` }).style.colorScheme = scheme;
+            const { color, backgroundColor } = getComputedStyle(badge);
+            const [text, ground] = [color, backgroundColor].map((fillStyle) => {
+                const canvas = Object.assign(new OffscreenCanvas(1, 1).getContext('2d'), { fillStyle });
+                canvas.fillRect(0, 0, 1, 1);
+                const [red, green, blue] = [...canvas.getImageData(0, 0, 1, 1).data]
+                    .map((it) => it / 255).map((it) => it <= 0.04045 ? it / 12.92 : ((it + 0.055) / 1.055) ** 2.4);
+                return 0.2126 * red + 0.7152 * green + 0.0722 * blue + 0.05;
+            });
+            return Math.max(text / ground, ground / text) < 4.5;
+        }))",
     );
+    assert_eq!(faint, json!([]));
 }

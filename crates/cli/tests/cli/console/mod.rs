@@ -3,9 +3,11 @@
 mod layout;
 mod roles;
 mod searches;
+mod slices;
 mod verdicts;
 
 use driftwood_edge::cluster::{Addresses, ClusterFolder};
+use driftwood_testkit::eventually;
 use serde_json::json;
 
 use crate::{
@@ -25,6 +27,11 @@ fn signed_in(desk: &Desk) -> Browser {
 
 fn link(desk: &Desk) -> String {
     desk.json("console")["url"].as_str().unwrap().to_owned()
+}
+
+fn link_for(desk: &Desk, role: &str) -> String {
+    let token = desk.run(&format!("token someone --role {role}"));
+    format!("{}/console/#token={}", desk.profile().edges[0], token.trim())
 }
 
 #[test]
@@ -61,7 +68,10 @@ fn the_console_sees_an_edge_die_and_its_ledger_fall_short() {
     cluster.kill(0);
     browser.sees("#notice", "does not answer");
     let dead = format!("#notice a[href^=\"{}/\"]", desk.profile().edges[4]);
-    assert_eq!((browser.count("#notice a"), browser.count(&dead)), (4, 0));
+    eventually(|| {
+        assert_eq!(browser.count(&dead), 0);
+        browser.count("#notice a") == 4
+    });
 }
 
 #[test]
@@ -141,4 +151,52 @@ fn a_counter_that_is_only_exported_is_given_no_figures() {
     browser.click("nav a[href=\"#dataflow\"]");
     browser.sees("#graph", "bills");
     assert_eq!(browser.text("#graph .figures"), "");
+}
+
+#[test]
+fn device_tables_top_rows_left_joins_and_absence_are_shown_and_explained() {
+    let desk = Desk::new(
+        "CREATE TABLE sites (id BIGINT PRIMARY KEY);
+         CREATE TABLE forms (id BIGINT PRIMARY KEY, site BIGINT, score BIGINT) WITH (writers = 'devices');
+         CREATE LOCAL TABLE drafts (site BIGINT PRIMARY KEY);
+         CREATE VIEW begun AS SELECT s.id FROM sites s JOIN drafts d ON d.site = s.id;
+         CREATE VIEW best AS SELECT id, score FROM forms ORDER BY score DESC LIMIT 2;
+         CREATE VIEW visits AS SELECT s.id, f.score FROM sites s LEFT JOIN forms f ON f.site = s.id;
+         CREATE VIEW unvisited AS
+         SELECT s.id FROM sites s WHERE NOT EXISTS (SELECT 1 FROM forms f WHERE f.site = s.id);
+         GRANT ALL ON sites, forms, begun, best, visits, unvisited TO operator;",
+    );
+    let _cluster = desk.up(1);
+    desk.feed("import sites --format csv", "id\n1\n2\n").unwrap();
+    desk.feed("import forms --format csv", "id,site,score\n1,1,5\n2,1,7\n3,1,9\n").unwrap();
+    let browser = signed_in(&desk);
+    let open = |name: &str, heading: &str| {
+        browser.click(&format!("nav a[href=\"#data/{name}\"]"));
+        browser.sees("h2", &format!("{name}{heading}"));
+    };
+    open("forms", "table, written by devices");
+    open("begun", "view, derived only on devices");
+    open("visits", "view");
+    browser.sees("#rows tr:last-child td:nth-child(2)", "NULL");
+    for (view, key, reason) in [
+        ("best", 1, "its place is 3, and the limit 2"),
+        ("visits", 2, "no row of forms matches"),
+        ("unvisited", 1, "it must have no match, and has one"),
+        ("unvisited", 2, "it must have no match, and has none"),
+    ] {
+        open(view, "view");
+        browser.types("#ask input", &format!("{key}\n"));
+        browser.sees("#why", reason);
+    }
+
+    browser.click("nav a[href=\"#dataflow\"]");
+    for part in ["written by devices", "Top", "Left join", "{matched} IS NULL"] {
+        browser.sees("#graph", part);
+    }
+    // No edge has the rows of these, which is not to say that there are none.
+    let figures = browser.evaluate(
+        "[...document.querySelectorAll('.remark')].filter((it) => !it.nextSibling.innerText)
+            .map((it) => it.innerText)",
+    );
+    assert_eq!(figures, json!(["local to each device", "derived only on devices"]));
 }

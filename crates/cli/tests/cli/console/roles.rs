@@ -2,16 +2,11 @@
 
 use driftwood_testkit::{eventually, for_a_while};
 
-use super::{SURVEY, link, signed_in};
+use super::{SURVEY, link, link_for, signed_in};
 use crate::{
     browser::Browser,
     harness::{Desk, PINECREST},
 };
-
-fn link_for(desk: &Desk, role: &str) -> String {
-    let token = desk.run(&format!("token someone --role {role}"));
-    format!("{}/console/#token={}", desk.profile().edges[0], token.trim())
-}
 
 #[test]
 fn nothing_of_an_operators_stays_for_the_phone_that_signs_in_next() {
@@ -104,7 +99,7 @@ fn a_sliced_view_says_that_its_rows_are_only_this_tokens() {
     let browser = signed_in(&desk);
     browser.click("nav a[href=\"#data/mine\"]");
     browser.sees("#summary", "0 rows for this token");
-    browser.sees("#slice", "--claim");
+    browser.sees("#slice", "give the claims");
     browser.types("#ask input", "1\n");
     browser.sees("#why", "Not in this token's slice of mine");
 }

@@ -79,3 +79,40 @@ fn why_is_asked_again_of_a_null_in_a_key() {
         browser.click("#close");
     }
 }
+
+#[test]
+fn a_search_is_counted_and_outlasts_a_reload_and_next_does_not_scroll() {
+    let desk = Desk::new(STOCK);
+    let _cluster = desk.up(1);
+    let rows = String::from_iter((0..100).map(|id| format!("{{\"id\":{id}}}\n")));
+    desk.feed("import stock", &rows).unwrap();
+    let browser = signed_in(&desk);
+    browser.click("nav a[href=\"#data/stock\"]");
+    browser.types("#search", "id < 45");
+    browser.sees("#summary", "At least 20 found, of 100 rows");
+    browser.reload();
+    browser.sees("#summary", "At least 20 found");
+
+    let top = browser.evaluate("(scrollTo(0, 9999), scrollY)");
+    assert_ne!(top, 0);
+    // The page is drawn while its rows are still being read.
+    assert_eq!(browser.evaluate("(document.getElementById('next').click(), scrollY)"), top);
+    browser.sees("#summary", "At least 40 found");
+    browser.click("#next:enabled");
+    browser.sees("#summary", "45 found, of 100 rows");
+}
+
+#[test]
+fn why_takes_a_boolean_as_sql_writes_it() {
+    let desk = Desk::new(
+        "CREATE TABLE jobs (id BIGINT PRIMARY KEY, done BOOLEAN NOT NULL);
+         CREATE VIEW states AS SELECT done, count(*) AS n FROM jobs GROUP BY done;
+         GRANT ALL ON jobs, states TO operator;",
+    );
+    let _cluster = desk.up(1);
+    desk.run("write insert jobs id=1 done=true");
+    let browser = signed_in(&desk);
+    browser.click("nav a[href=\"#data/states\"]");
+    browser.types("#ask input", "TRUE\n");
+    browser.sees("#why", "In states");
+}

@@ -13,6 +13,7 @@ use crate::{
 };
 
 const WARNING_MAX: Duration = Duration::from_secs(5);
+const OFFERS: &str = "#notice a.button";
 
 /// Wakes a paused process, also when a test fails.
 struct Paused(u32);
@@ -40,6 +41,10 @@ fn is_grey(browser: &Browser) -> bool {
     browser.evaluate("getComputedStyle(document.querySelector('.tile')).filter") == "grayscale(1)"
 }
 
+fn warns_and_offers_two(browser: &Browser) -> bool {
+    browser.text("#notice").contains("Edge 0") && browser.count(OFFERS) == 2
+}
+
 #[track_caller]
 fn assert_edge_0_is_missed(browser: &Browser, desk: &Desk) {
     let edges = desk.profile().edges;
@@ -58,7 +63,7 @@ fn a_killed_edge_is_named_within_five_seconds_and_its_page_leads_to_another() {
     let browser = watching_edge_0(&desk);
     assert!(!is_grey(&browser));
     cluster.kill(0);
-    within(WARNING_MAX, "the warning", || browser.text("#notice").contains("Edge 0"));
+    within(WARNING_MAX, "the warning", || warns_and_offers_two(&browser));
     assert_edge_0_is_missed(&browser, &desk);
     assert_eq!(browser.count("a[href*=token]"), 0);
 
@@ -66,6 +71,45 @@ fn a_killed_edge_is_named_within_five_seconds_and_its_page_leads_to_another() {
     browser.sees("#whoami", "operator at edge 2");
     browser.sees("#tiles", "2 of 3");
     assert_eq!(browser.evaluate("location.hash"), "#cluster");
+}
+
+#[test]
+fn only_edges_that_answer_now_are_offered_and_a_dead_one_does_not_take_the_sign_in() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(4);
+    let (browser, edges) = (watching_edge_0(&desk), desk.profile().edges);
+    let offer = |seat: usize| format!("{OFFERS}[href^=\"{}/\"]", edges[seat]);
+    // The last survey finds edge 1 down and the others well. Then the opposite comes true.
+    cluster.kill(1);
+    browser.sees("#tiles", "3 of 4");
+    browser.click("nav a[href=\"#data/ads\"]");
+    let edge_1 =
+        desk.start("serve app.sql --cluster driftwood-cluster --exit-with-parent --edge 1");
+    desk.run("schema --at 1 --patience 60");
+    let _paused = Paused::new(cluster.edges[3]);
+    [2, 0].into_iter().for_each(|seat| cluster.kill(seat));
+    eventually(|| {
+        assert_eq!(browser.count(&offer(2)) + browser.count(&offer(3)), 0);
+        browser.count(&offer(1)) == 1
+    });
+
+    // It dies between the offer and the click.
+    browser.evaluate(&format!("void (window.offered = document.querySelector('{}'))", offer(1)));
+    drop(edge_1);
+    browser.evaluate("offered.click()");
+    browser.sees("#unanswered", "No other edge answers this browser");
+    assert_eq!((browser.count(OFFERS), browser.evaluate("sessionStorage.length")), (0, 1.into()));
+}
+
+#[test]
+fn a_replaced_edge_is_called_away() {
+    let desk = Desk::new(PINECREST);
+    let cluster = desk.up(6);
+    desk.run("status --wait 60");
+    desk.run("cluster set replace-after 5s");
+    let browser = watching_edge_0(&desk);
+    cluster.kill(4);
+    browser.sees("#edges tbody tr", "away, and down");
 }
 
 #[test]
@@ -167,7 +211,7 @@ fn a_paused_edge_is_named_within_five_seconds_and_until_it_wakes() {
     let cluster = desk.up(3);
     let browser = watching_edge_0(&desk);
     let paused = Paused::new(cluster.edges[0]);
-    within(WARNING_MAX, "the warning", || browser.text("#notice").contains("Edge 0"));
+    within(WARNING_MAX, "the warning", || warns_and_offers_two(&browser));
     let since = Instant::now();
     while since.elapsed() < Duration::from_secs(3) {
         assert_edge_0_is_missed(&browser, &desk);

@@ -18,7 +18,7 @@ use std::{
 use anyhow::Context;
 use driftwood_flow::App;
 use driftwood_lab::{
-    load::{cluster::APP_SQL, link::Meter, phone::Packer, score::Score},
+    load::{cluster::APP_SQL, findings::Finding, link::Meter, phone::Packer, score::Score},
     workload::{Plan, PlannedPhone, PlannedSync},
 };
 use driftwood_protocol::Updates;
@@ -192,7 +192,11 @@ impl Phones {
         for expected in whole.chunks(received.len()) {
             stream.read_exact(&mut received[..expected.len()]).await?;
             if received[..expected.len()] != *expected {
-                self.score.wrong(format_args!("a phone at edge {edge}"), "the reply is damaged");
+                self.score.found(
+                    Finding::BadReply,
+                    format_args!("a phone at edge {edge}"),
+                    "the reply is damaged",
+                );
             }
         }
         Ok(())

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, marker::PhantomData, sync::Arc, time::Instant};
 use bytes::Buf;
 use driftwood_lab::{
     load::{
+        findings::Finding,
         history::stop_s,
         link::Meter,
         model::{Floor, Impressions, List, Model, Via, Wrong},
@@ -105,7 +106,7 @@ impl<R: Rival> Fleet for Phones<R> {
         let reader = format_args!("phone {}, sync {}", sync.phone, sync.number);
         match self.merge(&phone.held, &answer, &floor, &own) {
             Ok(held) => phone.held = held,
-            Err(wrong) => self.score.wrong(reader, wrong),
+            Err(wrong) => self.score.found(Finding::WrongAndCalledCurrent, reader, wrong),
         }
         self.model.confirm_impressions(&own, Via::Any);
         Ok(finished_at)
@@ -132,7 +133,7 @@ impl<R: Rival> Phones<R> {
         let batch = Batch::new(&PlannedSync::empty(0, 0, 0), &nothing);
         let answer = connection.sync(&batch, Some(held.cursor)).await?;
         Ok(self.merge(held, &answer, &floor, &nothing).unwrap_or_else(|wrong| {
-            self.score.wrong("the operator", wrong);
+            self.score.found(Finding::WrongAndCalledCurrent, "the operator", wrong);
             held.clone()
         }))
     }

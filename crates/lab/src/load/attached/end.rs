@@ -1,6 +1,8 @@
 //! The end of a machine's run: each of its edges' tables are read in full. The edge's list, its
 //! change stream and the phones must then show exactly what those tables give.
 
+use std::{sync::Arc, time::Instant};
+
 use anyhow::{Context, ensure};
 use driftwood_edge::api::{Digests, JsonRow};
 use futures_util::future::join_all;
@@ -8,17 +10,18 @@ use tokio::time::timeout;
 
 use super::{
     history::{self, Event},
-    observe::Observers,
+    observe::{Observers, note_score},
     play::Player,
     prepare::persist,
 };
 use crate::{
     load::{
+        findings::Finding,
         model::{List, Tables},
         operator::parse_list,
         phone::{Errand, Phone},
         run::Run,
-        settle::{AGREE_MAX, read_tables},
+        settle::{AGREE_MAX, must_sync_again, read_counts, read_tables},
     },
     workload::PlannedSync,
 };
@@ -28,14 +31,23 @@ pub async fn end(player: &Player, observers: &Observers) -> anyhow::Result<()> {
     let (run, mut hashes, mut lists) = (&player.machine.run, Vec::new(), Vec::new());
     for &edge in &player.machine.share.edges {
         let read = timeout(AGREE_MAX, persist(async || read_at_rest(run, edge).await)).await;
-        // An edge that gives nothing has no hash, which fails the check.
+        let asked_at = Instant::now();
+        if let Some(counts) = read_counts(run, edge).await {
+            let asked_ago_ms = asked_at.elapsed().as_millis() as u32;
+            player.journal.note(Event::LastCounts { edge, counts, asked_ago_ms });
+        }
+        // An edge that does not come to rest has no hash, which fails the check.
         let Ok(Ok((tables, ads))) = read else { continue };
         let (list, shown) = (tables.list(), parse_list(&run.plan, &run.model, &ads));
         if let Err(wrong) = shown.and_then(|shown| shown.check_equals(&list)) {
-            player.wrong(format!("the operator, at edge {edge}, at the end"), wrong);
+            run.score.found(
+                Finding::WrongAtTheEnd,
+                format!("the operator, at edge {edge}, at the end"),
+                wrong,
+            );
         }
         if let Err(wrong) = observers.check_stream(edge, &list).await {
-            player.wrong(format!("the change stream of edge {edge}"), wrong);
+            run.score.found(Finding::BadStream, format!("the change stream of edge {edge}"), wrong);
         }
         if hashes.is_empty() {
             history::save(&player.machine.dir.join("tables"), &tables)?;
@@ -43,15 +55,23 @@ pub async fn end(player: &Player, observers: &Observers) -> anyhow::Result<()> {
         hashes.push((edge, history::hash(&tables)));
         lists.push((edge, list));
     }
-    let sync = async |(mut phone, (edge, list)): (Phone, &(usize, List))| {
-        let synced = timeout(AGREE_MAX, last_sync(player, &mut phone, *edge, list)).await;
-        if let Err(error) = synced.context("its sync did not finish").flatten() {
-            player.wrong(format!("{phone}, at the end"), error);
+    let phones = std::mem::take(&mut *player.kept.lock());
+    let phone_count = phones.len();
+    // Every phone has a last sync, and so has every edge.
+    let sync = async |(place, mut phone): (usize, Phone)| {
+        let syncs = async {
+            for (edge, list) in lists.iter().skip(place % lists.len().max(1)).step_by(phone_count) {
+                let synced = timeout(AGREE_MAX, last_syncs(run, &mut phone, *edge, list)).await;
+                synced.context("its sync did not finish")??;
+            }
+            anyhow::Ok(())
+        };
+        if let Err(error) = syncs.await {
+            run.score.found(Finding::WrongAtTheEnd, format!("{phone}, at the end"), error);
         }
     };
-    let phones = std::mem::take(&mut *player.kept.lock());
-    join_all(phones.into_iter().zip(lists.iter().cycle()).map(sync)).await;
-    observers.note_score(player);
+    join_all(phones.into_iter().enumerate().map(sync)).await;
+    note_score(player);
     player.journal.note(Event::Ended { tables: hashes });
     player.journal.sync().await
 }
@@ -65,14 +85,20 @@ async fn read_at_rest(run: &Run, edge: usize) -> anyhow::Result<(Tables, Vec<Jso
     Ok(read)
 }
 
-async fn last_sync(
-    player: &Player,
+/// Syncs at `edge` until it has called a sync current.
+async fn last_syncs(
+    run: &Arc<Run>,
     phone: &mut Phone,
     edge: usize,
     list: &List,
 ) -> anyhow::Result<()> {
-    let (run, sync) = (&player.machine.run, PlannedSync::empty(phone.id(), u32::MAX, edge));
-    phone.begin(run, &sync, Vec::new(), Errand::before(None)).await?;
-    let synced = phone.finish(run, &sync, drop).await?.context("it gave up")?;
-    Ok(synced.list.check_equals(list)?)
+    let (sync, began) = (PlannedSync::empty(phone.id(), u32::MAX, edge), Instant::now());
+    loop {
+        phone.begin(run, &sync, Vec::new(), Errand::before(None)).await?;
+        let synced = phone.finish(run, &sync, drop).await?.context("it gave up")?;
+        synced.list.check_equals(list)?;
+        if !must_sync_again(run, phone.current_at(), edge, began).await {
+            return Ok(());
+        }
+    }
 }

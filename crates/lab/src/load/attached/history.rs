@@ -2,7 +2,7 @@
 //!
 //! It says only what the plan does not. Each list is written as its difference from the list
 //! before it on that machine, whoever was shown that one. Cost: about ten bytes a sync, and three
-//! for each change of the list.
+//! for each change of the list. The last counters add one or two bytes for each campaign.
 
 use std::{collections::BTreeMap, fs, path::Path};
 
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 pub use super::share::{Terms, first_list};
 use crate::{
     load::{
+        findings::Findings,
         model::{List, Tables},
         timing::Timings,
     },
@@ -63,7 +64,7 @@ pub enum Event {
     /// An edge's change stream has come to this list.
     Streamed { edge: usize, list: Changes },
     /// An edge gave this count.
-    Counted { edge: usize, campaign: CampaignId, count: u64, asked_ago_ms: u32 },
+    Counted { edge: usize, campaign: CampaignId, count: u64, is_current: bool, asked_ago_ms: u32 },
     /// An edge's digests, hashed, differ from its last. They are polled from the load's end.
     Digested { edge: usize, hash: u64 },
     /// What was used since the last sample.
@@ -77,6 +78,8 @@ pub enum Event {
     Ended { tables: Vec<(usize, u64)> },
     /// A light phone kept a list that `edge` did not call current, and its sync goes on.
     NotCurrent { sync: u32, edge: usize, is_safe: bool, list: Changes },
+    /// An edge's last counters, by campaign, whether or not it had come to rest.
+    LastCounts { edge: usize, counts: Vec<u64>, asked_ago_ms: u32 },
 }
 
 /// One attempt of a sync.
@@ -125,10 +128,8 @@ pub struct EdgeSample {
 /// Findings that need no model.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Scored {
-    /// How many answers were wrong.
-    pub wrong: u64,
-    /// The first few, in words.
-    pub findings: Vec<String>,
+    /// What was wrong.
+    pub findings: Findings,
     /// Attempts that failed, by cause.
     pub retries: Vec<(String, u64)>,
 }

@@ -3,10 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -24,8 +21,9 @@ use super::{
 };
 use crate::{
     load::{
+        findings::Finding,
         model::{List, Wrong},
-        watch::{Seen, busy_campaigns, follow, read_count, wait_until},
+        watch::{Count, Seen, busy_campaigns, follow, read_count, wait_until},
     },
     workload::CampaignId,
 };
@@ -36,13 +34,10 @@ const SCORE_EVERY: Duration = Duration::from_secs(1);
 const COUNT_EVERY: Duration = Duration::from_secs(2);
 const DIGEST_EVERY: Duration = Duration::from_millis(250);
 const STATUS_WAIT_MAX: Duration = Duration::from_secs(2);
-/// The most findings that a machine keeps in words. All are counted.
-const FINDINGS_MAX: usize = 5;
 
 /// A machine's watchers. They stop when this is dropped.
 pub struct Observers {
     streams: BTreeMap<usize, Arc<Mutex<Seen>>>,
-    findings: Arc<AtomicUsize>,
     _tasks: JoinSet<()>,
 }
 
@@ -59,10 +54,9 @@ impl Observers {
             tasks.spawn(read_digests(player.clone(), edge));
             streams.insert(edge, seen);
         }
-        let findings = Arc::<AtomicUsize>::default();
         tasks.spawn(sample(player.clone()));
-        tasks.spawn(keep_score(player.clone(), findings.clone()));
-        Self { streams, findings, _tasks: tasks }
+        tasks.spawn(keep_score(player.clone()));
+        Self { streams, _tasks: tasks }
     }
 
     /// The edge's change stream must add up to this list.
@@ -70,29 +64,23 @@ impl Observers {
         wait_until(|| self.streams[&edge].lock().list == *list).await;
         self.streams[&edge].lock().list.check_equals(list)
     }
-
-    /// Moves what has been found into the journal.
-    pub fn note_score(&self, player: &Player) {
-        note_score(player, &self.findings);
-    }
 }
 
-async fn keep_score(player: Arc<Player>, findings: Arc<AtomicUsize>) {
+async fn keep_score(player: Arc<Player>) {
     loop {
         sleep(SCORE_EVERY).await;
-        note_score(&player, &findings);
+        note_score(&player);
         _ = player.journal.sync().await;
     }
 }
 
-fn note_score(player: &Player, kept: &AtomicUsize) {
+/// Moves what has been found into the journal.
+pub fn note_score(player: &Player) {
     let mut totals = player.machine.run.score.totals();
-    let mut findings = std::mem::take(&mut totals.findings);
-    findings.truncate(FINDINGS_MAX.saturating_sub(kept.fetch_add(findings.len(), Relaxed)));
+    let findings = totals.findings.take_new();
     let retries = Vec::from_iter(std::mem::take(&mut totals.retries));
-    let wrong = std::mem::take(&mut totals.wrong_answers);
-    if wrong > 0 || !retries.is_empty() {
-        player.journal.note(Event::Scored(Box::new(Scored { wrong, findings, retries })));
+    if !findings.is_empty() || !retries.is_empty() {
+        player.journal.note(Event::Scored(Box::new(Scored { findings, retries })));
     }
 }
 
@@ -102,11 +90,21 @@ async fn read_counters(player: Arc<Player>, edge: usize) {
     for &campaign in busy_campaigns(run).iter().cycle() {
         let asked_at = Instant::now();
         match read_count(run, edge, campaign).await {
-            Ok(Ok(count)) => {
+            Ok(Ok(Count { count, is_current })) => {
                 let asked_ago_ms = asked_at.elapsed().as_millis() as u32;
-                player.journal.note(Event::Counted { edge, campaign, count, asked_ago_ms });
+                player.journal.note(Event::Counted {
+                    edge,
+                    campaign,
+                    count,
+                    is_current,
+                    asked_ago_ms,
+                });
             }
-            Ok(Err(wrong)) => run.score.wrong(format_args!("the operator, at edge {edge}"), wrong),
+            Ok(Err(wrong)) => run.score.found(
+                Finding::BadReply,
+                format_args!("the operator, at edge {edge}"),
+                wrong,
+            ),
             Err(_) => {}
         }
         sleep(COUNT_EVERY).await;

@@ -30,6 +30,7 @@ use super::{
 };
 use crate::{
     load::{
+        findings::Finding,
         https::CallError,
         operator::operation,
         phone::{Errand, Installed, Phone, SavedView, StaleList, Synced},
@@ -134,7 +135,11 @@ impl Player {
                         player.kept.lock().push(phone);
                     }
                     Ok(_) => {}
-                    Err(error) => player.wrong(format!("phone {id}"), format!("{error:#}")),
+                    Err(error) => player.machine.run.score.found(
+                        Finding::BadReply,
+                        format!("phone {id}"),
+                        format!("{error:#}"),
+                    ),
                 }
             });
             while lives.try_join_next().is_some() {}
@@ -246,10 +251,6 @@ impl Player {
 
     fn planned(&self, index: u32) -> &PlannedSync {
         &self.machine.share.syncs[index as usize]
-    }
-
-    pub fn wrong(&self, reader: String, what: impl std::fmt::Display) {
-        self.machine.run.score.wrong(reader, what);
     }
 }
 

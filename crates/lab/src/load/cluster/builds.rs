@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use driftwood_edge::api::EdgeStatus;
+use driftwood_edge::{
+    api::EdgeStatus,
+    cluster::{ClusterFile, ClusterFolder},
+};
 
 #[derive(Default)]
 pub struct Builds {
@@ -11,6 +14,13 @@ pub struct Builds {
     starts: BTreeMap<usize, usize>,
     /// The last status of each of an edge's processes, in order.
     processes: BTreeMap<u16, Vec<EdgeStatus>>,
+}
+
+/// Rewrites a new `cluster.toml` without the fields that an edge of `c662031f` refuses.
+pub fn as_the_oldest_release_made_it(folder: &ClusterFolder) -> anyhow::Result<ClusterFolder> {
+    let file = ClusterFile { founded: None, ..folder.file().clone() };
+    std::fs::write(folder.path().join("cluster.toml"), toml::to_string(&file)?)?;
+    Ok(ClusterFolder::open(folder.path())?)
 }
 
 impl Builds {

@@ -8,7 +8,8 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 #[derive(Clone, Debug)]
 pub struct Cores {
     edges: Vec<usize>,
-    are_shared: bool,
+    /// How many each edge has to itself. `None` if they share them all.
+    each: Option<usize>,
     tool: Vec<usize>,
 }
 
@@ -23,9 +24,9 @@ impl Cores {
         let mut tool = allowed_cores()?;
         let kept = tool_cores.unwrap_or(tool.len().div_ceil(4)).clamp(1, tool.len());
         let for_edges = edges.min(tool.len() - kept);
-        let are_shared = for_edges < edges;
+        let each = (for_edges == edges).then_some(1);
         let edges = if for_edges == 0 { tool.clone() } else { tool.drain(..for_edges).collect() };
-        Ok(Self { edges, are_shared, tool })
+        Ok(Self { edges, each, tool })
     }
 
     /// Gives all the edges the same `count` cores, and the tool the rest.
@@ -37,7 +38,12 @@ impl Cores {
                 "the edges cannot have {count} of {all} cores: they need one, and so does the tool"
             )));
         }
-        Ok(Self { edges: tool.drain(..count).collect(), are_shared: true, tool })
+        Ok(Self { edges: tool.drain(..count).collect(), each: None, tool })
+    }
+
+    /// Gives each edge `count` cores of its own, and the tool the rest.
+    pub fn several_each(edges: usize, count: usize) -> io::Result<Self> {
+        Ok(Self { each: Some(count), ..Self::shared(edges.saturating_mul(count))? })
     }
 
     /// How many cores the tool has.
@@ -57,7 +63,7 @@ impl Cores {
 
     /// Where an edge may run. Forty edges pinned to one core would queue there while others idle.
     pub fn allowed(&self, edge: usize) -> &[usize] {
-        if self.are_shared { &self.edges } else { &self.edges[edge..=edge] }
+        self.each.map_or(&self.edges, |count| &self.edges[edge * count..][..count])
     }
 
     pub fn of_edge(&self, edge: usize) -> usize {

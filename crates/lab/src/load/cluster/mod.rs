@@ -73,6 +73,8 @@ pub struct Setup {
     pub cache: Option<String>,
     /// The `driftwood-lab` program.
     pub program: PathBuf,
+    /// Whether that may be the one of `c662031f`.
+    pub may_run_old_edges: bool,
 }
 
 struct Seat {
@@ -94,7 +96,15 @@ impl Setup {
         // This path stays good if the program is rebuilt during the run.
         let program = "/proc/self/exe".into();
         let (domains, faults) = (Vec::new(), FaultKind::ALL.into());
-        Self { edges, domains, app_sql: app_sql.into(), faults, cache: None, program }
+        Self {
+            edges,
+            domains,
+            app_sql: app_sql.into(),
+            faults,
+            cache: None,
+            program,
+            may_run_old_edges: false,
+        }
     }
 }
 
@@ -117,7 +127,10 @@ impl Cluster {
         let mut domains = setup.domains.clone();
         domains.resize(setup.edges, String::new());
         let layout = driftwood_protocol::Layout::for_domains(domains)?;
-        let folder = ClusterFolder::create_with(&scratch.disk("cluster"), addresses, layout)?;
+        let mut folder = ClusterFolder::create_with(&scratch.disk("cluster"), addresses, layout)?;
+        if setup.may_run_old_edges {
+            folder = builds::as_the_oldest_release_made_it(&folder)?;
+        }
         let mut cluster = Self {
             seats: Vec::new(),
             in_force: Mutex::default(),

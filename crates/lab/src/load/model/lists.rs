@@ -6,7 +6,10 @@ use super::{
     Floor, Impressions, List, Model, Wrong,
     edit_log::{EditLog, Window},
 };
-use crate::workload::{Campaign, CampaignId, Change, PayloadId};
+use crate::{
+    load::findings::Finding,
+    workload::{Campaign, CampaignId, Change, PayloadId},
+};
 
 impl Model {
     /// Checks a phone's list, just after the sync that handed over `own`, and before that is confirmed.
@@ -63,6 +66,36 @@ impl Model {
         let (least, most) = (floor.count(id), self.sent(id));
         let wrong = || Wrong(format!("campaign {id} counts {count}, not {least} to {most}"));
         (least..=most).contains(&count).then_some(()).ok_or_else(wrong)
+    }
+
+    /// What kind of finding a list is that has failed its check.
+    pub fn kind_of_wrong_list(
+        &self,
+        list: &List,
+        slice: Option<&[CampaignId]>,
+        is_current: bool,
+    ) -> Finding {
+        let nothing = Impressions::default();
+        self.kind_of_wrong(is_current, |floor| self.check_slice(list, slice, floor, &nothing))
+    }
+
+    /// The same for a counter.
+    pub fn kind_of_wrong_count(&self, id: CampaignId, count: u64, is_current: bool) -> Finding {
+        self.kind_of_wrong(is_current, |floor| self.check_count(id, count, floor))
+    }
+
+    fn kind_of_wrong(
+        &self,
+        is_current: bool,
+        check: impl Fn(&Floor) -> Result<(), Wrong>,
+    ) -> Finding {
+        if is_current {
+            Finding::WrongAndCalledCurrent
+        } else if check(&self.oldest_floor()).is_ok() {
+            Finding::StaleAndSaidSo
+        } else {
+            Finding::WrongAndNotCalledCurrent
+        }
     }
 
     fn check_shown(

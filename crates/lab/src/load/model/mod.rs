@@ -85,6 +85,8 @@ struct Past {
     horizon: Horizon,
     /// In order of time, from the one at the horizon. Never empty.
     snapshots: VecDeque<Arc<Snapshot>>,
+    /// From when every edge was last seen to hold everything.
+    agreed: Arc<Snapshot>,
 }
 
 impl Model {
@@ -94,8 +96,12 @@ impl Model {
         let payloads = 0..plan.payload_count() as PayloadId;
         let payloads = payloads.map(|id| (plan.payload(id).into(), id)).collect();
         let edits = EditLog::new(campaigns, plan.contracts().len());
-        let first = Snapshot::take(&edits, vec![0; campaigns]);
-        let past = Past { horizon: Horizon::new(first.at), snapshots: [Arc::new(first)].into() };
+        let first = Arc::new(Snapshot::take(&edits, vec![0; campaigns]));
+        let past = Past {
+            horizon: Horizon::new(first.at),
+            snapshots: [first.clone()].into(),
+            agreed: first,
+        };
         Self {
             payloads,
             edits: RwLock::new(edits),
@@ -128,7 +134,9 @@ impl Model {
         self.release_impressions(|_| true);
         self.edits.write().release(clock::now());
         let at = self.tick();
-        self.past.lock().horizon.agreed(at);
+        let mut past = self.past.lock();
+        past.horizon.agreed(at);
+        past.agreed = past.last_by(at).clone();
     }
 
     /// When every edge was last seen to hold everything.
@@ -155,6 +163,11 @@ impl Model {
     /// All that an answer asked for from now on must reflect, whichever edge gives it.
     pub fn floor(&self) -> Floor {
         self.past.lock().floor(Via::Any)
+    }
+
+    /// All that any answer must reflect, however stale it is.
+    fn oldest_floor(&self) -> Floor {
+        Floor(self.past.lock().agreed.clone())
     }
 
     /// All that this edge's answer must reflect, if it is asked for now.

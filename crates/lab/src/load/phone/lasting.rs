@@ -51,7 +51,7 @@ impl Phone {
         let profile = run.cluster.folder().profile(token(run, id, home_ledger(run, id, home)))?;
         let relay = run.plan.has_link(id).then(Relay::start).transpose()?;
         let kind = Kind::Process(Box::new(Process::launch(folder, profile, saved, relay)?));
-        Ok(Self { id, kind, last_list: None, failover: Default::default() })
+        Ok(Self { id, kind, last_list: None, failover: Default::default(), current_at: None })
     }
 
     /// What a light phone must have kept before it connects.

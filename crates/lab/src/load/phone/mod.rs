@@ -38,6 +38,7 @@ pub use self::{
 };
 use self::{light::Light, process::Process, real::Real};
 use super::{
+    findings::Finding,
     https::{CallError, Connection},
     link::Link,
     model::{Floor, Impressions, List, Via, Wrong},
@@ -63,6 +64,8 @@ pub struct Phone {
     kind: Kind,
     last_list: Option<LastList>,
     failover: Failover<u16>,
+    /// The edge that called its last finished sync current, if one did.
+    current_at: Option<u16>,
 }
 
 enum Kind {
@@ -156,14 +159,14 @@ impl Phone {
     /// A light phone that has never synced.
     pub fn light(run: &Run, id: PhoneId, home: usize) -> Self {
         let kind = Kind::Light(Light::new(home_ledger(run, id, home)));
-        Self { id, kind, last_list: None, failover: Failover::default() }
+        Self { id, kind, last_list: None, failover: Failover::default(), current_at: None }
     }
 
     /// A real phone that has never synced.
     pub fn real(run: &Run, id: PhoneId, home: usize) -> anyhow::Result<Self> {
         let real = Real::new(run, id, token(run, id, home_ledger(run, id, home)))?;
         let kind = Kind::Real(Box::new(real));
-        Ok(Self { id, kind, last_list: None, failover: Failover::default() })
+        Ok(Self { id, kind, last_list: None, failover: Failover::default(), current_at: None })
     }
 
     pub fn id(&self) -> PhoneId {
@@ -172,6 +175,11 @@ impl Phone {
 
     pub fn is_real(&self) -> bool {
         !matches!(self.kind, Kind::Light(_))
+    }
+
+    /// The edge that called its last finished sync current, if one did.
+    pub fn current_at(&self) -> Option<usize> {
+        self.current_at.map(usize::from)
     }
 
     /// How long before a sync is due to call [`Self::sync`]. A real phone must first open its
@@ -230,31 +238,43 @@ impl Phone {
         // Each list must go forward from all that the phone has shown.
         let (mut shown, nothing) = (Vec::from_iter(last), Impressions::default());
         let slice = run.plan.targeting().map(|it| it.slice_of(self.id));
-        let mut check = |reader: fmt::Arguments, list: List, floor: &Floor, must_show| {
-            let forward = |(old, at): &(List, _)| run.model.check_forward(old, &list, *at);
-            let mut settled_at = floor.settled_at();
-            if let Err(wrong) = run.model.check_slice(&list, slice, floor, must_show) {
-                run.score.wrong(reader, wrong);
-                // It may lack edits from before its floor, so a later list that has those is no step back.
-                settled_at = run.model.agreed_at();
-            } else if let Err(wrong) = shown.iter().try_for_each(forward) {
-                run.score.backward(reader, wrong);
-            }
-            shown.push((list, settled_at));
-            settled_at
-        };
+        let mut check =
+            |reader: fmt::Arguments, list: List, floor: &Floor, must_show, is_current| {
+                let forward = |(old, at): &(List, _)| run.model.check_forward(old, &list, *at);
+                let mut settled_at = floor.settled_at();
+                if let Err(wrong) = run.model.check_slice(&list, slice, floor, must_show) {
+                    run.score.found(
+                        run.model.kind_of_wrong_list(&list, slice, is_current),
+                        reader,
+                        wrong,
+                    );
+                    // It may lack edits from before its floor, so a later list that has those is no step back.
+                    settled_at = run.model.agreed_at();
+                } else if let Err(wrong) = shown.iter().try_for_each(forward) {
+                    run.score.found(Finding::BackwardRead, reader, wrong);
+                }
+                shown.push((list, settled_at));
+                settled_at
+            };
         let name = self.to_string();
+        let mut was_called_safe = false;
         let judge = |StaleList { edge, list, floor, is_safe }| {
+            was_called_safe |= is_safe;
             let reader = format_args!("{name}, told by edge {edge} that it is not current");
             let must_show =
                 if is_safe && !run.model.is_held_up(Via::Any) { &own } else { &nothing };
-            check(reader, list, &floor, must_show);
+            check(reader, list, &floor, must_show, false);
         };
         let got = self.retry(run, sync, pass, &link, |edge| edges.push(edge), judge).await?;
         if sync.number > 0 && link.was_refused.load(Relaxed) {
             run.score.totals().refusals += 1;
         }
-        let Some(got) = got else { return Ok(Outcome::Abandoned) };
+        let Some(got) = got else {
+            if was_called_safe {
+                run.model.confirm_impressions(&own, Via::Any);
+            }
+            return Ok(Outcome::Abandoned);
+        };
         let finished_at = Instant::now();
         let last_edge = edges[edges.len() - 1];
         let via = self.via(run, &mut edges);
@@ -262,7 +282,7 @@ impl Phone {
             let reader = format_args!("{self}, at edge {last_edge}, sync {}", sync.number);
             let shown_via = if link.watch.is_best_effort() { Via::Any } else { via };
             let must_show = if run.model.is_held_up(shown_via) { &nothing } else { &own };
-            let settled_at = check(reader, list, &floor, must_show);
+            let settled_at = check(reader, list, &floor, must_show, self.current_at.is_some());
             self.last_list = Some(LastList { at: finished_at, settled_at });
         }
         run.model.confirm_impressions(&own, via);
@@ -342,11 +362,16 @@ impl Phone {
             let (reached, wait) = match result {
                 Ok(fetched) => {
                     self.failover.finish(attempt.edge as u16);
+                    self.current_at = (!link.watch.is_best_effort()).then_some(attempt.edge as u16);
                     return Ok(Some(fetched));
                 }
                 Err(Setback::Tool(error)) => return Err(error),
                 Err(Setback::Wrong(wrong)) => {
-                    run.score.wrong(format_args!("{self}, at edge {}", attempt.edge), wrong);
+                    run.score.found(
+                        Finding::BadReply,
+                        format_args!("{self}, at edge {}", attempt.edge),
+                        wrong,
+                    );
                     return Ok(None);
                 }
                 Err(Setback::ReplyLost) => (Reached::Nothing, Duration::ZERO),

@@ -18,6 +18,9 @@ const LARGE_BYTES: usize = 32;
 /// Fewer records than this are smaller as they are than in a block.
 const BLOCK_RECORDS_MIN: usize = 8;
 
+/// Most records take less.
+const RECORD_BYTES: usize = 56;
+
 /// The numbers by which records refer to actors and shapes.
 #[derive(Debug, Default)]
 pub struct Codebook {
@@ -28,6 +31,8 @@ pub struct Codebook {
     last_value_bytes: usize,
     /// The shapes of memberships, by the codes of their dots.
     membership_shapes: HashMap<DotCodes, u32>,
+    /// Room for the next record's shape, which is nearly always known already.
+    spare: (Vec<u32>, Vec<Tag>),
 }
 
 /// See [`Shape::dots`].
@@ -67,7 +72,7 @@ impl Codebook {
         cells: impl Fn() -> Cells,
     ) -> EncodedRecord<'a> {
         let name = |value: &Value| {
-            string(value).filter(|bytes| bytes.len() > LARGE_BYTES)?;
+            is_large(value).then_some(())?;
             let equal = cells().filter(|&(_, cell)| cell == value);
             equal.filter_map(|(dot, _)| support.binary_search(&dot).ok()).min()
         };
@@ -79,16 +84,15 @@ impl Codebook {
     pub fn membership(&mut self, dots: &[Dot], out: &mut Vec<u8>) -> Option<u32> {
         dots.first()?;
         let start = out.len();
-        let codes: DotCodes = self.put_dots(out, dots);
+        let mut codes = DotCodes::new();
+        self.put_dots(out, dots, &mut codes);
         let shape = self.membership_shapes.get(&codes).copied().unwrap_or_else(|| {
             let kind = Kind::Derivation { carrier: MEMBERSHIP_CARRIER as u16 };
-            let shape = self.shape_number(Shape { kind, dots: codes.to_vec(), fields: Vec::new() });
+            let shape =
+                self.shape_number(&Shape { kind, dots: codes.to_vec(), fields: Vec::new() });
             *self.membership_shapes.entry(codes).or_insert(shape)
         });
-        let body_bytes = out.len() - start;
-        varint::put(out, code(shape));
-        out.resize(out.len() + self.shapes[shape as usize].padding_bytes, 0);
-        out[start..].rotate_left(body_bytes);
+        self.put_shape_before(out, start, shape);
         Some(shape)
     }
 
@@ -186,26 +190,34 @@ impl Codebook {
         row: &'a [Value],
         name: impl Fn(&Value) -> Option<usize>,
     ) -> EncodedRecord<'a> {
-        let (mut body, mut named) = (Vec::new(), SmallVec::new());
-        let dots = self.put_dots(&mut body, dots);
-        let tag = |value| match name(value) {
+        let (mut bytes, mut named) = (Vec::with_capacity(RECORD_BYTES), SmallVec::new());
+        let (mut codes, mut fields) = std::mem::take(&mut self.spare);
+        codes.clear();
+        fields.clear();
+        self.put_dots(&mut bytes, dots, &mut codes);
+        fields.extend(row.iter().map(|value| match name(value) {
             Some(index) => {
                 named.push((index, value));
                 Tag::Named(index as u32)
             }
-            None => put_field(&mut body, value),
-        };
-        let shape = Shape { kind, dots, fields: row.iter().map(tag).collect() };
-        let padding_bytes = shape.padding_bytes();
-        let shape = self.shape_number(shape);
-        let mut bytes = Vec::with_capacity(body.len() + 8);
-        varint::put(&mut bytes, code(shape));
-        bytes.resize(bytes.len() + padding_bytes, 0);
-        bytes.append(&mut body);
-        EncodedRecord { shape, bytes, named }
+            None => put_field(&mut bytes, value),
+        }));
+        let shape = Shape { kind, dots: codes, fields };
+        let number = self.shape_number(&shape);
+        self.spare = (shape.dots, shape.fields);
+        self.put_shape_before(&mut bytes, 0, number);
+        EncodedRecord { shape: number, bytes, named }
     }
 
-    fn put_dots<Codes: FromIterator<u32>>(&mut self, body: &mut Vec<u8>, dots: &[Dot]) -> Codes {
+    /// Makes a record of the body that `out` has from `start` on.
+    fn put_shape_before(&self, out: &mut Vec<u8>, start: usize, shape: u32) {
+        let body_bytes = out.len() - start;
+        varint::put(out, code(shape));
+        out.resize(out.len() + self.shapes[shape as usize].padding_bytes, 0);
+        out[start..].rotate_left(body_bytes);
+    }
+
+    fn put_dots(&mut self, body: &mut Vec<u8>, dots: &[Dot], codes: &mut impl Extend<u32>) {
         let mut previous: Option<Dot> = None;
         let code = |&dot: &Dot| {
             let before = previous.replace(dot).filter(|p| p.actor == dot.actor && p.seq < dot.seq);
@@ -217,11 +229,14 @@ impl Codebook {
                 }
             }
         };
-        dots.iter().map(code).collect()
+        codes.extend(dots.iter().map(code));
     }
 
-    fn shape_number(&mut self, shape: Shape) -> u32 {
-        *self.shape_numbers.entry(shape).or_insert_with_key(|shape| {
+    fn shape_number(&mut self, shape: &Shape) -> u32 {
+        if let Some(&number) = self.shape_numbers.get(shape) {
+            return number;
+        }
+        *self.shape_numbers.entry(shape.clone()).or_insert_with_key(|shape| {
             let number = self.shapes.len() as u32;
             let encoded = postcard::to_stdvec(&(code(number), shape)).expect("shapes serialize");
             let actors = shape.dots.iter().filter_map(|code| code.checked_sub(NEAR));
@@ -293,6 +308,12 @@ fn put_field(body: &mut Vec<u8>, value: &Value) -> Tag {
         Physical::Bytes(bytes) if ty == Type::Bytes => put_string(bytes, Tag::Bytes),
         Physical::Bytes(bytes) => put_string(bytes, Tag::LogicalBytes(ty)),
     }
+}
+
+/// Whether a record may name this value.
+#[inline]
+pub fn is_large(value: &Value) -> bool {
+    string(value).is_some_and(|bytes| bytes.len() > LARGE_BYTES)
 }
 
 /// The contents of text or bytes.

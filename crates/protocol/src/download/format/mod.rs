@@ -27,7 +27,7 @@ mod writer;
 
 pub use bundle::{Bundle, Part};
 use codebook::Numbers;
-pub(super) use codebook::{Codebook, EncodedRecord, string};
+pub(super) use codebook::{Codebook, EncodedRecord, is_large, string};
 pub(super) use columns::Compressor;
 pub use columns::expand as expand_part;
 pub use piece::Piece;

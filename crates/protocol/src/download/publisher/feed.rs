@@ -5,10 +5,10 @@
 //! Cost: a change is logarithmic in the size of the relation. Large values are shared with the
 //! replica.
 
-use std::sync::Arc;
+use std::{panic::resume_unwind, sync::Arc, thread};
 
-use driftwood_flow::{Catalog, Key, RelationId, Value, ViewState};
-use driftwood_lattice::{Dot, DotRun, DotSet, Lattice, Level, PackedMap};
+use driftwood_flow::{Catalog, Derivation, Key, RelationId, Value, ViewState, read_ahead};
+use driftwood_lattice::{Actor, Dot, DotRun, DotSet, Lattice, Level, PackedMap};
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -22,7 +22,7 @@ use super::{
 };
 use crate::download::{
     Request,
-    format::{Codebook, EncodedRecord},
+    format::{Codebook, EncodedRecord, is_large},
 };
 
 /// Shapes that no row needs any more are tolerated up to twice the rest, plus this.
@@ -62,6 +62,15 @@ type Block = (u32, u32);
 pub(super) struct Names(u16);
 
 impl Cargo for Names {}
+
+/// A new row, with what can be found out about it before it has its place.
+struct Birth<'a> {
+    newest: Dot,
+    carrier: usize,
+    born: &'a Derivation,
+    /// The cells that may name its large values.
+    cells: SmallVec<[(Dot, &'a Value); 1]>,
+}
 
 impl Feed {
     /// A feed of `state`, whose ticks come after `tick`.
@@ -142,25 +151,34 @@ impl Feed {
 
     /// Adds rows and values in the order of their dots. That is all that is known of the order of
     /// those that come in one step, as all do after a start.
-    fn add_rows(&mut self, delta: &ViewState, catalog: &Catalog) {
+    fn add_rows<'a>(&mut self, delta: &'a ViewState, catalog: &'a Catalog) {
         let before = self.past_frontiers.last().cloned().unwrap_or_default();
         let newest = |support: &[Dot]| newest(support, &before, catalog.seen());
-        let mut births = Vec::new();
-        for (carrier, derivations) in delta.carriers().enumerate() {
-            births.extend(
-                derivations.iter().map(|born| (newest(&born.support.dots()), carrier, born)),
-            );
-        }
-        births.sort_by_key(|&(newest, ..)| newest);
-        let (mut values, mut resting) = (Vec::new(), Vec::new());
-        for (newest, carrier, born) in births {
+        let birth = |(carrier, born): &(usize, &'a Derivation)| {
             let support = born.support.dots();
-            let cells = || catalog.cells_under(&support);
+            let mut cells = SmallVec::new();
+            if born.row.iter().any(is_large) {
+                let is_shown = |(_, cell): &(_, &Value)| is_large(cell) && born.row.contains(cell);
+                catalog.cells_under(&support).filter(is_shown).for_each(|it| cells.push(it));
+            }
+            Birth { newest: newest(&support), carrier: *carrier, born, cells }
+        };
+        let carriers = delta.carriers().enumerate();
+        let born = carriers.flat_map(|(carrier, all)| all.iter().map(move |it| (carrier, it)));
+        let mut births = map_on_threads(&Vec::from_iter(born), birth);
+        births.sort_by_key(|birth| birth.newest);
+        let (mut values, mut resting) = (Vec::new(), Vec::new());
+        for Birth { newest, carrier, born, cells } in
+            read_ahead(births.into_iter(), |it| it.born.touch_all())
+        {
+            let support = born.support.dots();
+            let cells = || cells.iter().copied();
             let record = self.codebook.derivation(carrier, &born.row, &support, cells);
             values.extend(record.named.iter().map(|&(index, value)| (support[index], value)));
             self.add_row(&record, &support, newest, &mut resting);
         }
         values.sort_by_key(|&(name, _)| name);
+        self.values.reserve(values.len());
         values.into_iter().for_each(|(name, value)| self.add_value(name, value));
         for &(loser, winner) in delta.shadows() {
             let record = self.codebook.shadow(loser, winner);
@@ -183,7 +201,14 @@ impl Feed {
         let is_name = |index: &usize| record.named.iter().any(|(name, _)| name == index);
         let names = record.named.iter().map(|&(index, _)| index);
         let order = names.chain((0..support.len()).filter(|index| !is_name(index)));
-        let dots: SmallVec<[_; 8]> = order.map(|index| self.number(support[index])).collect();
+        // A row's dots lie together, so few need their actor looked up.
+        let mut last: Option<(Actor, u32)> = None;
+        let mut dots = SmallVec::<[_; 8]>::new();
+        order.map(|index| support[index]).for_each(|Dot { actor, seq }| {
+            let known = last.filter(|last| last.0 == actor);
+            let known = known.unwrap_or_else(|| (actor, self.codebook.actor_number(actor)));
+            dots.push(NumberedDot { actor: last.insert(known).1, seq });
+        });
         resting.extend(blocks(&dots).map(|block| (block, self.tick)));
         let (newest, names) = (self.number(newest), Names(record.named.len() as u16));
         self.rows.push(self.tick, hash(support), record, &dots, newest, names);
@@ -253,6 +278,23 @@ impl Feed {
     }
 }
 
+/// Maps `items` in order. So many as a start has are shared among threads.
+fn map_on_threads<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Sync) -> Vec<U> {
+    const THREADS: usize = 4;
+    const THREAD_ITEMS_MIN: usize = 20_000;
+    let mut shares = items.chunks(items.len().div_ceil(THREADS).max(THREAD_ITEMS_MIN));
+    let map_all = |share: &[T]| Vec::from_iter(share.iter().map(&map));
+    let own = shares.next().unwrap_or_default();
+    thread::scope(|scope| {
+        let others = Vec::from_iter(shares.map(|share| scope.spawn(|| map_all(share))));
+        let mut all = map_all(own);
+        others
+            .into_iter()
+            .for_each(|it| all.extend(it.join().unwrap_or_else(|it| resume_unwind(it))));
+        all
+    })
+}
+
 fn bound_digest(bound: &(RelationId, Key), level: Level) -> u64 {
     xxh3_64(&postcard::to_stdvec(&(bound, level)).expect("a bound serializes"))
 }
@@ -260,12 +302,16 @@ fn bound_digest(bound: &(RelationId, Key), level: Level) -> u64 {
 /// The dot of a new row that came last: one that was not there `before`. Dots carry no time, so
 /// among those it goes by how far along its actor's sequence each one is.
 fn newest(support: &[Dot], before: &DotSet, seen: &DotSet) -> Dot {
-    let along = |dot: &Dot| dot.seq as f64 / seen.last_seq(dot.actor).max(1) as f64;
-    // The dot of a default is no edit's, so it cannot tell whether a device has the row.
-    let rank =
-        |dot: &Dot| (seen.last_seq(dot.actor) > 0, !before.contains(*dot), along(dot).to_bits());
-    let new = support.iter().map(|dot| (rank(dot), *dot));
-    new.max().expect("a row rests on a dot").1
+    let of_actor = |dots: &[Dot]| {
+        let last_seq = seen.last_seq(dots[0].actor);
+        // The later of an actor's dots is further along.
+        let new = dots.iter().rfind(|dot| !before.contains(**dot));
+        let dot = *new.unwrap_or(&dots[dots.len() - 1]);
+        let along = dot.seq as f64 / last_seq.max(1) as f64;
+        // The dot of a default is no edit's, so it cannot tell whether a device has the row.
+        ((last_seq > 0, new.is_some(), along.to_bits()), dot)
+    };
+    support.chunk_by(|a, b| a.actor == b.actor).map(of_actor).max().expect("a row rests on a dot").1
 }
 
 /// Dots are indexed eight at a time, since the cells of one insert have consecutive ones.

@@ -60,7 +60,7 @@ impl<'a> Frontier<'a> {
 impl Hull {
     pub fn add(&mut self, dot: NumberedDot) {
         match self.0.binary_search_by_key(&{ dot.actor }, |last| last.actor) {
-            Ok(place) => self.0[place] = self.0[place].max(dot),
+            Ok(place) => self.0[place].seq = { self.0[place].seq }.max(dot.seq),
             Err(place) => self.0.insert(place, dot),
         }
     }

@@ -231,10 +231,7 @@ impl Publisher {
         let feeds = old.device_tables().map(|table| old.feed_of(table));
         let ids = old.relations().map(|(id, _)| id).chain(feeds);
         let changed = Vec::from_iter(ids.filter(|&id| !app.sends_alike(&old, id)));
-        changed.iter().for_each(|&id| self.replica.unpublish(id));
-        let dropped = self.feeds.extract_if(.., |id, _| changed.contains(id));
-        self.dropped_tick = dropped.fold(self.dropped_tick, |tick, (_, feed)| tick.max(feed.tick));
-        self.drop_slice_feeds(|view| changed.contains(&view));
+        self.unpublish(&changed);
         let outdated =
             self.packs.extract_if(.., |_, it| !app.has_edition(it.checkpoints.edition()));
         self.outdated.extend(outdated.map(|(_, packs)| packs.checkpoints));
@@ -246,6 +243,21 @@ impl Publisher {
         }
         self.replica.keep_tallies_of(vocabulary);
         self.replica.upgrade(app);
+    }
+
+    /// Serves `relation` from now on as a game of `c662031f` needs it: see [`Replica::widen`].
+    pub fn widen(&mut self, relation: RelationId) {
+        if self.replica.widen(relation) {
+            self.step();
+            self.unpublish(&[relation]);
+        }
+    }
+
+    fn unpublish(&mut self, relations: &[RelationId]) {
+        relations.iter().for_each(|&id| self.replica.unpublish(id));
+        let dropped = self.feeds.extract_if(.., |id, _| relations.contains(id));
+        self.dropped_tick = dropped.fold(self.dropped_tick, |tick, (_, feed)| tick.max(feed.tick));
+        self.drop_slice_feeds(|view| relations.contains(&view));
     }
 
     /// One piece, in chunks. The caller has checked that the edition exists and may be read.

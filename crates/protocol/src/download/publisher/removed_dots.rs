@@ -38,6 +38,11 @@ impl RemovedDots {
         &self.all
     }
 
+    /// When a dot last died, as far as the log tells.
+    pub fn last_tick(&self) -> u64 {
+        self.log.back().map_or(0, |&(tick, _)| tick)
+    }
+
     /// Adds removed dots at `tick`, and returns those that are new.
     pub fn merge(&mut self, dead: &DotSet, tick: u64) -> DotSet {
         let died = dead.difference(&self.all);
@@ -76,8 +81,7 @@ impl RemovedDots {
             Some(tick) => self.paged(tick + 1),
             None => {
                 let (at, whole) = self.encoded.get_or_init(|| {
-                    let last = self.log.back().map_or(0, |&(tick, _)| tick);
-                    (last, encode_removed_dots(self.all.runs(), usize::MAX).0)
+                    (self.last_tick(), encode_removed_dots(self.all.runs(), usize::MAX).0)
                 });
                 vec![encode_all(self.logged(at + 1..u64::MAX)), whole.clone()]
             }

@@ -58,6 +58,13 @@ impl Stay {
 }
 
 impl Values {
+    /// Makes room for so many, if it has none yet. Later, most are there already.
+    pub fn reserve(&mut self, count: usize) {
+        if self.present.is_empty() {
+            self.present.reserve(count);
+        }
+    }
+
     /// Counts one more use of the value with this name, and says whether it is there.
     pub fn use_again(&mut self, name: NumberedDot) -> bool {
         self.present.get_mut(&name).map(|(_, uses, _)| *uses += 1).is_some()

@@ -41,12 +41,15 @@ use crate::{
 };
 
 const WAITING_MAX: usize = 4096;
+/// So many syncs that wait together are a crowd.
+const CROWD_SYNCS: usize = 100;
 /// One flush builds about this much for devices. Others that are ready wait for the next.
 const REPLIES_BYTES_MAX: usize = 32 << 20;
 
-/// An edge that takes so many syncs in a round is busy. One late edge makes all of a large cluster's
-/// lists stale, and at such rates the retries of its devices would keep edges late.
-const BUSY_SYNCS: usize = 40;
+/// An edge has so many devices a round try elsewhere for a current list, and can save up for a burst. It tells
+/// the rest to make do. So whatever the size and the load, retries add at most five syncs a second to an edge's work.
+const RETRIES_PER_ROUND: usize = 4;
+const RETRIES_MAX: usize = 20;
 
 /// How the edge stands with the others.
 #[derive(Clone, Copy)]
@@ -55,12 +58,10 @@ pub(super) struct Freshness {
     /// It may hear other edges, but none whose copy would make a write safe.
     pub hears_no_member: bool,
     pub is_behind: bool,
-    /// It will soon know what it missed while it was down, so lists are worth waiting for.
-    pub is_starting: bool,
+    /// It will probably be current in a moment, so lists are worth waiting for.
+    pub expects_evidence: bool,
     /// It gives lists, but cannot call them current.
     pub may_be_stale: bool,
-    /// The fault is its own, so another edge may do better.
-    pub is_running_late: bool,
 }
 
 pub(super) struct Clients {
@@ -68,8 +69,8 @@ pub(super) struct Clients {
     unapproved: Vec<Unapproved>,
     debts: Debts,
     has_ready: bool,
-    /// How many syncs it took in the last round, and has in this one.
-    syncs: [usize; 2],
+    /// How many more devices it may send elsewhere with a stale list.
+    retries: usize,
     pub reflected: Reflected,
 }
 
@@ -97,7 +98,7 @@ impl Clients {
             reflected: Reflected::default(),
             debts,
             has_ready: false,
-            syncs: [0; 2],
+            retries: RETRIES_MAX,
         })
     }
 
@@ -113,7 +114,6 @@ impl Clients {
         if self.waiting.len() + self.unapproved.len() >= WAITING_MAX {
             return self.settle(id, Err(Refusal::Busy), io.now);
         }
-        self.syncs[1] += usize::from(matches!(request, Request::Sync(..)));
         let is_paced = |caller: &Caller| !state.edits.latest.app().may_write_tables(&caller.role);
         let again = request.caller().is_some_and(is_paced).then(|| request.clone());
         let mut pace = Pace { debts: &mut self.debts, approved_ms: 0, unapproved_ms: None };
@@ -183,8 +183,18 @@ impl Clients {
         self.waiting.push((id, now, Open::Settled(response)));
     }
 
-    pub fn on_round(&mut self) {
-        self.syncs = [self.syncs[1], 0];
+    /// Once a round.
+    pub fn allow_more_retries(&mut self) {
+        self.retries = RETRIES_MAX.min(self.retries + RETRIES_PER_ROUND);
+    }
+
+    /// Whether the next device with a stale list may try elsewhere.
+    pub fn allows_retries(&self) -> bool {
+        self.retries > 0
+    }
+
+    pub fn has_a_crowd_waiting(&self) -> bool {
+        self.waiting.iter().filter(|it| matches!(it.2, Open::Sync(_))).count() >= CROWD_SYNCS
     }
 
     pub fn has_deadlines(&self) -> bool {
@@ -243,10 +253,9 @@ impl Clients {
         state: &mut State,
         io: &mut Io,
     ) -> Vec<Output> {
-        let Freshness { is_cut_off, is_behind, is_starting, may_be_stale, .. } = freshness;
+        let Freshness { is_cut_off, is_behind, expects_evidence, may_be_stale, .. } = freshness;
         let (mut replies, mut built_bytes) = (Vec::new(), 0);
         let has_lists = !identity.catching_up && !is_behind;
-        let is_busy = !freshness.is_running_late && self.syncs.iter().any(|&it| it >= BUSY_SYNCS);
         self.has_ready = false;
         for (id, deadline, open) in std::mem::take(&mut self.waiting) {
             let is_late = deadline <= io.now;
@@ -263,14 +272,17 @@ impl Clients {
                     }
                     if is_behind {
                         io.note("syncs_while_behind");
-                    } else if may_be_stale && !is_starting {
+                    } else if may_be_stale && !expects_evidence {
                         io.note("syncs_perhaps_stale");
                     }
                     sync.charge_for_gaps(&mut self.debts, &state.ledgers, io);
                     if has_lists {
                         sync.answer_question(&mut self.debts, state, io);
                     }
-                    let chunks = sync.finish(has_lists, may_be_stale, is_busy, state, io);
+                    let is_stale_list = has_lists && may_be_stale;
+                    let is_best_effort = is_stale_list && !self.allows_retries();
+                    self.retries = self.retries.saturating_sub(is_stale_list.into());
+                    let chunks = sync.finish(has_lists, may_be_stale, is_best_effort, state, io);
                     built_bytes += chunks.iter().map(Bytes::len).sum::<usize>();
                     Some(Ok(Response::Synced(chunks)))
                 }

@@ -19,13 +19,14 @@ use crate::{
     edge::{
         Io, State,
         edits::{Edits, Enclosure, Order, Permit, enclose, entwine},
+        identity::RowTimes,
         ledger::Ledgers,
     },
     ranges::Runs,
     wire,
 };
 
-/// A write's life, and its time beyond any clock's, may exceed what this edge knows by one or two of these
+/// Beyond any clock's, a write's time may exceed what this edge knows by one or two of these
 /// steps. An honest writer adds one to what some edge had. The greatest number could never be beaten.
 const STEP: u64 = 1 << 24;
 /// Writes that were made apart may take a row past its limit, but no edge lets one grow past this.
@@ -74,7 +75,7 @@ impl TakenRows {
                 return Some(Self::LeftToKeepers(last));
             }
             io.links.ties.take(&DotSet::from_iter(tied.of_unshown_write), io.disk);
-            if let Some(admitted) = state.ledgers.partly_admitted(batch, updates) {
+            if let Some(admitted) = only_part_to_take(id, updates, state) {
                 let dots = commit_within(&admitted, batch.clone(), updates, &mut state.edits, io);
                 return dots.map(Self::Shown);
             }
@@ -107,11 +108,22 @@ pub(in crate::edge) fn take_admitted_rows(
         && !enclosure.has_only_rows()
         && !state.edits.seen().covers(&enclosure.dots())
         && let Some((batch, updates)) = Ledgers::load_waiting(id, io.disk)
-        && let Some(admitted) = state.ledgers.partly_admitted(&batch, &updates)
+        && let Some(admitted) = only_part_to_take(id, &updates, state)
     {
         enclosure.edits.clear();
         commit_within(&admitted, batch, &updates, &mut state.edits, io);
     }
+}
+
+/// The stamps whose rows this keeper takes of a batch, unless that is all of them.
+///
+/// A retry only repeats rows that the keeper has, so its edit serves as it is. No hash can tell that: once a
+/// keeper has counted a clone's later writes, its mark vouches for the earlier ones that it has left out.
+fn only_part_to_take(id: BatchId, updates: &Updates, state: &State) -> Option<Runs> {
+    let admitted = state.ledgers.partly_admitted(id)?;
+    let [_, rest] = split_rows(&admitted, id, updates, &state.edits.vocabulary);
+    let is_retry = !admitted.is_empty() && rest.iter().all(|it| state.edits.has_row(it));
+    (!is_retry).then_some(admitted)
 }
 
 /// Takes the rows that were left out, of writes that this keeper has had to count after all.
@@ -130,20 +142,22 @@ fn commit_within(
     io: &mut Io,
 ) -> Option<DotSet> {
     io.note("row_batches_taken_in_part");
-    let writes = rows_within(stamps, batch.id, updates, &edits.vocabulary);
+    let [writes, _] = split_rows(stamps, batch.id, updates, &edits.vocabulary);
     let (edit, bytes) = edits.prepare_rows(writes)?;
     let (dots, none) = (edit.seen().clone(), DotSet::new());
     edits.commit(edit, entwine(&mut batch, &bytes, &none), &none, io);
     Some(dots)
 }
 
-/// The rows of those writes of a batch that lie wholly within `stamps`.
-fn rows_within(stamps: &Runs, id: BatchId, updates: &Updates, app: &App) -> Vec<RowWrite> {
-    let (all, mut start) = (updates.unpack(), 0);
-    let ends = (1..=all.len()).filter(|&end| updates.is_between_writes(end));
-    let writes = ends.map(|end| std::mem::replace(&mut start, end)..end);
-    let whole = writes.filter(|it| it.clone().all(|at| stamps.contains(id.after + 1 + at as u64)));
-    whole.flat_map(|write| &all[write]).filter_map(|it| row_of(it, app)).collect()
+/// The rows of those writes of a batch that lie wholly within `stamps`, and those of the others.
+fn split_rows(stamps: &Runs, id: BatchId, updates: &Updates, app: &App) -> [Vec<RowWrite>; 2] {
+    let (all, mut start, mut parts) = (updates.unpack(), 0, [Vec::new(), Vec::new()]);
+    for end in (1..=all.len()).filter(|&end| updates.is_between_writes(end)) {
+        let write = std::mem::replace(&mut start, end)..end;
+        let is_within = write.clone().all(|at| stamps.contains(id.after + 1 + at as u64));
+        parts[usize::from(!is_within)].extend(all[write].iter().filter_map(|it| row_of(it, app)));
+    }
+    parts
 }
 
 /// The row write that `update` is, if it is one.
@@ -193,19 +207,19 @@ impl RowUsage {
         for (key, writes) in by_key.into_iter().filter(|it| !edits.latest.has_closed(table, &it.0))
         {
             let mut row = edits.latest.catalog().row_state(table, &key);
-            let (before, life, time) = (wire::size(&row), row.life(), row.time());
+            let (before, is_new) = (wire::size(&row), row.is_unwritten());
+            let time_max = row.time().max(RowWrite::CLOCK_MS_MAX);
             writes.iter().for_each(|write| _ = row.merge(write));
-            let time_max = if row.life() == life { time } else { 0 }.max(RowWrite::CLOCK_MS_MAX);
-            if row.life() / STEP > life / STEP + 1 || row.time() / STEP > time_max / STEP + 1 {
+            if row.time() / STEP > time_max / STEP + 1 {
                 return Err(Refusal::AheadOfEdge(name()));
             }
             let after = wire::size(&row);
             if after > before.max(MERGED_BYTES_MAX) {
                 return Err(Refusal::OverLimit(name()));
             }
-            usage.new_keys += u64::from(life == 0);
+            usage.new_keys += u64::from(is_new);
             usage.added_bytes +=
-                after.saturating_sub(before) + if life == 0 { wire::size(&key) } else { 0 };
+                after.saturating_sub(before) + if is_new { wire::size(&key) } else { 0 };
             usage.rewritten_bytes += before;
         }
         Ok(usage)
@@ -218,27 +232,57 @@ pub(super) struct WrittenRows(BTreeMap<(RelationId, Key), RowWrite>);
 
 impl WrittenRows {
     /// Carries out an edit of a device table, by this edge's clock. Returns its update, if it changes anything.
-    pub fn write(&mut self, edit: &Edit, state: &State) -> Result<Option<Update>, Refusal> {
+    pub fn write(
+        &mut self,
+        edit: &Edit,
+        inserter: u32,
+        waiting: &RowTimes,
+        state: &State,
+    ) -> Result<Option<Update>, Refusal> {
         let (table, latest) = (edit.table(), &state.edits.latest);
         let invalid = |error: driftwood_flow::EditError| Refusal::Invalid(error.to_string());
         let key = edit.key(&latest.app()[table]).map_err(invalid)?;
+        let after_ms =
+            waiting.by_key.get(&(table, key.clone())).map_or(0, |it| it.saturating_add(1));
         let known = self.0.entry((table, key.clone())).or_insert_with(|| RowWrite {
             table,
             state: latest.catalog().row_state(table, &key),
             key,
         });
         let clock_ms = state.unix_s.unwrap_or(0).max(0).cast_unsigned().saturating_mul(1000);
-        let write = RowWrite::of_edit(&latest.app()[table], edit, &known.state, clock_ms);
+        let write = RowWrite::of_edit(
+            &latest.app()[table],
+            edit,
+            &known.state,
+            clock_ms.max(after_ms),
+            inserter,
+        );
         let Some(write) = write.map_err(invalid)? else { return Ok(None) };
         known.state.merge(&write.state);
         Ok(Some(Update::of_row(&write)))
     }
 
+    /// Call it if the request may wait for its adds.
+    pub fn note_waiting(self, waiting: &mut RowTimes, state: &State) {
+        let latest = &state.edits.latest;
+        if waiting.by_key.len() > waiting.sweep_above {
+            waiting.by_key.retain(|(table, key), time| {
+                !latest.has_closed(*table, key)
+                    && latest.catalog().row_state(*table, key).time() < *time
+            });
+            waiting.sweep_above = 2 * waiting.by_key.len();
+        }
+        for (place, row) in self.0 {
+            let time = waiting.by_key.entry(place).or_default();
+            *time = row.state.time().max(*time);
+        }
+    }
+
     /// The edits that store those rows.
-    pub fn versions(self, state: &State) -> impl Iterator<Item = Edit> {
-        let is_stored = |it: &RowWrite| {
-            it.state.life() > 0 && !state.edits.latest.has_closed(it.table, &it.key)
+    pub fn versions(&self, state: &State) -> impl Iterator<Item = Edit> {
+        let is_stored = |it: &&RowWrite| {
+            !it.state.is_unwritten() && !state.edits.latest.has_closed(it.table, &it.key)
         };
-        self.0.into_values().filter(is_stored).map(|it| it.as_version())
+        self.0.values().filter(is_stored).map(|it| it.as_version())
     }
 }

@@ -5,6 +5,7 @@ use std::cell::LazyCell;
 use bytes::Bytes;
 use driftwood_flow::Claims;
 use driftwood_lattice::{DotSet, Lattice};
+use driftwood_wire::device::Feature;
 
 use super::{
     Freshness,
@@ -122,6 +123,12 @@ impl OpenSync {
             batches.len() == 1 && !batches[0].0.is_note() && !request.downloads.is_empty();
         let is_sole = is_sole && request.unreflected.is_empty();
         let reflection = if is_sole { Reflection::Published } else { Reflection::SafeCounts };
+        if !request.sdk.features.has(Feature::NarrowTalliesV1) {
+            let app = &state.amendments.safe_version.app;
+            let asked = request.downloads.iter().map(|it| it.relation);
+            let served = asked.filter(|&id| app.may_read(&caller.role, id));
+            served.for_each(|id| state.edits.safe.widen(id));
+        }
         let is_published =
             request.downloads.iter().all(|it| state.edits.safe.publishes(it.relation));
         if !is_published {
@@ -184,14 +191,14 @@ impl OpenSync {
     pub fn is_ready(
         &self,
         has_lists: bool,
-        Freshness { is_starting, hears_no_member, .. }: Freshness,
+        Freshness { expects_evidence, hears_no_member, .. }: Freshness,
         state: &State,
         now: Millis,
     ) -> bool {
         if !has_lists && (!self.downloads.is_empty() || self.check.is_some()) {
             return true;
         }
-        if is_starting && !self.downloads.is_empty() {
+        if expects_evidence && !self.downloads.is_empty() {
             return false;
         }
         let is_hopeless = |it: &Delivery| hears_no_member && it.awaits_only_confirmation();
@@ -301,7 +308,7 @@ impl OpenSync {
         &self,
         has_lists: bool,
         may_be_stale: bool,
-        is_busy: bool,
+        is_best_effort: bool,
         state: &mut State,
         io: &mut Io,
     ) -> Vec<Bytes> {
@@ -344,7 +351,7 @@ impl OpenSync {
             catching_up: !has_lists,
             relay,
             may_be_stale,
-            is_best_effort: has_lists && may_be_stale && is_busy,
+            is_best_effort,
             may_lack_files: !state.edits.unsettled.reaches_every_edge,
             suspended: None,
             lacks_own_updates: self.held > 0 || self.lookups.iter().any(|lookup| !lookup.is_shown),

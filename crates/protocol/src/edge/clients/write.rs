@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftwood_flow::{Catalog, Edit, Key, Limits, RelationId, TallyKind, TallyOp};
+use driftwood_flow::{Catalog, Edit, Key, Limits, RelationId, TallyKind, TallyOp, Value};
 use driftwood_lattice::{Dot, DotSet, Lane, Lattice, Level};
 
 use super::{
@@ -83,8 +83,8 @@ pub(super) fn stamp(
 ) -> Result<Stamp, Refusal> {
     show_levels_read(&writes, state);
     let mut levels = BTreeMap::new();
-    let (edits, updates) = sort(caller, writes, identity.catching_up, &mut levels, state)?;
     identity.take_own_names();
+    let (edits, updates, rows) = sort(caller, writes, commit, identity, &mut levels, state)?;
     // A refused write must use up no dots.
     let mut author = identity.author.clone();
     let app = state.edits.latest.app().digest();
@@ -151,7 +151,13 @@ pub(super) fn stamp(
         );
     }
     identity.author = author;
-    identity.save(io.disk);
+    if commit == Commit::Now && stamp.batch.is_some() {
+        rows.note_waiting(&mut identity.row_times, state);
+    }
+    // No later process uses this one's dots, so a stamp that takes only those needs no commit.
+    if commit == Commit::Now || stamp.batch.is_some() {
+        identity.save(io.disk);
+    }
     Ok(stamp)
 }
 
@@ -209,10 +215,11 @@ fn restoration(state: &State) -> Epoch {
 fn sort(
     caller: &Caller,
     writes: Vec<Write>,
-    catching_up: bool,
+    commit: Commit,
+    identity: &Identity,
     levels: &mut BTreeMap<Cell, u64>,
     state: &State,
-) -> Result<(Vec<Edit>, Vec<Update>), Refusal> {
+) -> Result<(Vec<Edit>, Vec<Update>, WrittenRows), Refusal> {
     let app = state.edits.latest.app();
     let (mut edits, mut updates, mut checks) = (Vec::new(), Vec::new(), BTreeMap::new());
     let mut rows = WrittenRows::default();
@@ -247,7 +254,7 @@ fn sort(
                 return Err(Refusal::AgainstPolicy(relation.name.clone()));
             }
         }
-        if catching_up && needs_past(relation.tally_kind()) {
+        if identity.catching_up && needs_past(relation.tally_kind()) {
             return Err(Refusal::CatchingUp);
         }
         match write {
@@ -255,8 +262,10 @@ fn sort(
                 // Only the export, the limits and the pace need it in a batch.
                 let is_free = app.may_write_tables(&caller.role)
                     || app.may_write(&caller.role, variable) == Some(Limits::NONE);
+                let inserter = identity.inserter(commit == Commit::Now);
                 updates.extend(
-                    rows.write(&edit, state)?.filter(|_| relation.is_exported() || !is_free),
+                    rows.write(&edit, inserter, &identity.row_times, state)?
+                        .filter(|_| relation.is_exported() || !is_free),
                 );
             }
             Write::Table(edit) => edits.push(edit),
@@ -268,7 +277,7 @@ fn sort(
     edits.extend(rows.versions(state));
     // No read will ever show the others, so no read token may wait for them.
     levels.retain(|cell, _| state.tree.cells.is_live(cell.tally));
-    Ok((edits, updates))
+    Ok((edits, updates, rows))
 }
 
 /// Whether a write to this kind of tally, or to a table, depends on what its edge has seen.
@@ -308,6 +317,16 @@ fn update(
     if !kind.has_room(level.lane(lane).saturating_add(rounding), amount) {
         return Err(Refusal::Invalid(DeviceError::CounterFull(relation.name.clone()).to_string()));
     }
+    // Nor must one tell it that a variable is bound.
+    let is_known = |start: &[Value]| {
+        let own = levels.range(Cell { tally, lane, key: Key::new(start.to_vec()) }..);
+        // The key that is being written is there already, at 0.
+        let own = own.take_while(|it| it.0.tally == tally && it.0.key.starts_with(start));
+        own.map(|it| it.1).any(|&level| level > 0)
+            || state.edits.latest.read(tally).with_prefix(start).next().is_some()
+    };
+    let checked = state.edits.latest.app().check_part(tally, &key, |it| may_read && is_known(it));
+    checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
     levels.insert(cell(lane), kind.combine().apply(level.lane(lane), amount));
     Ok(Update { cell: cell(lane), amount })
 }

@@ -36,7 +36,7 @@ const SOUGHT_RUNS_MAX: usize = 64;
 pub(super) struct Source {
     has: DotSet,
     asked: Option<(DotSet, Millis)>,
-    /// An answer that waits for earlier edits.
+    /// An answer that waits for earlier edits, or for the end of the turn.
     early: Option<Fetched>,
     /// How many of its hellos in a row have had another digest. One may be chance: an edit was on its way.
     differed: usize,
@@ -60,6 +60,8 @@ struct Fetched {
     /// What the peer had before them, and did not know this edge to have.
     earlier: DotSet,
     session: Session,
+    /// It is one [large](super::bulk) edit.
+    is_bulk: bool,
 }
 
 impl Source {
@@ -109,6 +111,20 @@ impl Edits {
         Message::Edits { edits: found.edits, earlier }
     }
 
+    /// What a straggler sends before its news. All its links would ask for these edits, and no edge would be
+    /// current while their questions waited for it.
+    pub fn unasked_answers(&self, io: &mut Io) -> Vec<(EdgeId, Message)> {
+        let Some(dots) = self.news.own().filter(|_| io.links.straggling.is_on()) else {
+            return Vec::new();
+        };
+        let has_room = |&peer: &EdgeId| {
+            io.links.room_bytes(peer, io.now) > 0 && !io.links.is_sending(peer, Topic::Edits)
+        };
+        let peers = Vec::from_iter(io.links.alive(io.now).filter(has_room));
+        let answers = peers.into_iter().map(|peer| (peer, self.answer_want(peer, dots, io)));
+        answers.filter(|(_, answer)| matches!(answer, Message::Edits { .. })).collect()
+    }
+
     pub fn on_edits(
         &mut self,
         from: EdgeId,
@@ -131,14 +147,19 @@ impl Edits {
         self.note_held_by(from, &dots, io);
         // An edit's dots may have been wanted only in part.
         let (earlier, session) = (earlier.difference(&dots), io.links.session(from));
-        let fetched = Fetched { edits, dots, earlier, session };
+        let is_bulk = matches!(&edits[..], [(_, bytes)] if bytes.len() > self.tuning.piece_bytes);
+        let fetched = Fetched { edits, dots, earlier, session, is_bulk };
         if self.seen().covers(&fetched.earlier) {
-            self.take_fetched(from, fetched, io);
+            // The next message would have a large one merged, so that waits for the end of the turn.
+            if !is_bulk {
+                self.take_fetched(from, fetched, io);
+                return Ok(());
+            }
         } else {
             io.note("edits_asked_for_in_order");
-            // One that waited already is dropped. The peer still has it, so it is asked for again.
-            self.sources.entry(from).or_default().early = Some(fetched);
         }
+        // One that waited already is dropped. The peer still has it, so it is asked for again.
+        self.sources.entry(from).or_default().early = Some(fetched);
         Ok(())
     }
 
@@ -147,10 +168,15 @@ impl Edits {
         self.confirm(&fetched.earlier, io.disk);
         self.news.note_for(from, &fetched.earlier);
         for (edit, bytes) in fetched.edits {
-            self.take(Some(from), Origin::Peer, &edit, &bytes, io.disk);
+            let predecessors = edit.predecessors();
+            if fetched.is_bulk && !self.seen().covers(edit.seen()) {
+                io.note("edits_acknowledged_unmerged");
+                self.log_unmerged(from, edit, bytes, io.disk);
+            } else {
+                self.take(Some(from), Origin::Peer, &edit, &bytes, io.disk);
+            }
             // The peer calls an edit safe once this edge has what that rests on too. Most of it is
             // by the authors of its predecessors, so say now what otherwise waits for a hello.
-            let predecessors = edit.predecessors();
             let earlier =
                 DotSet::from_iter(predecessors.runs().map(|it| DotRun { first: 1, ..it }));
             self.news.note_for(from, &earlier.intersection(self.latest.catalog().seen()));
@@ -218,7 +244,8 @@ impl Edits {
         self.take_early(io);
         self.advance_search(io);
         let seen = self.latest.catalog().seen();
-        let (mut coming, mut waiting) = (DotSet::default(), DotSet::default());
+        let mut coming = DotSet::join_all(self.unmerged.iter().map(|it| it.edit.seen()));
+        let mut waiting = DotSet::default();
         for (&peer, source) in &mut self.sources {
             let is_arriving = io.links.is_receiving(peer, Topic::Edits);
             let is_lost = |(_, lost_at): &mut (DotSet, Millis)| {

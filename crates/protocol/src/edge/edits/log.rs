@@ -8,7 +8,10 @@ use driftwood_flow::{App, Catalog};
 use driftwood_lattice::{Dot, DotRun, DotSet, Lattice};
 use serde::{Deserialize, Serialize};
 
-use super::{encoding::decode_catalog, pages::Section};
+use super::{
+    encoding::decode_catalog,
+    pages::{PAGE_BYTES, Section},
+};
 use crate::{
     OpenError, Storage,
     storage::{Space, require},
@@ -24,6 +27,8 @@ pub(super) struct EditLog {
     next: u64,
     bytes: usize,
     checkpoint_at_bytes: usize,
+    /// By how much more [`Self::discount`] may raise that. So the log of small tables stays small.
+    discount_bytes: usize,
     /// An entry was left for the next checkpoint to store. That stays due even if the log shrinks.
     owes_checkpoint: bool,
 }
@@ -78,6 +83,7 @@ impl EditLog {
             next: 1,
             bytes: 0,
             checkpoint_at_bytes: 2 * least_bytes + checkpoint_bytes / 2,
+            discount_bytes: checkpoint_bytes * 3 / 2,
             owes_checkpoint: false,
         };
         let mut result = Ok(());
@@ -88,6 +94,7 @@ impl EditLog {
             match (key.last_chunk::<8>(), entry) {
                 (Some(&position @ [0, ..]), Ok((origin, edit, bytes))) => {
                     log.next = u64::from_be_bytes(position);
+                    log.discount(&edit, bytes.len());
                     replay(log.index(origin, edit.seen(), record.len()), origin, edit, bytes);
                 }
                 _ => result = Err(OpenError::Damaged("log of edits")),
@@ -113,6 +120,16 @@ impl EditLog {
             self.owes_checkpoint = true;
         }
         position
+    }
+
+    /// Puts off the next checkpoint for an `edit` of these `bytes` that is logged, if it is as good as a page of one.
+    /// An import then writes its rows one and a half times more, and not three.
+    pub fn discount(&mut self, edit: &Catalog, bytes: usize) {
+        if bytes >= PAGE_BYTES / 8 && edit.predecessors().is_empty() {
+            let discount_bytes = self.discount_bytes.min(bytes * 3 / 4);
+            self.discount_bytes -= discount_bytes;
+            self.checkpoint_at_bytes += discount_bytes;
+        }
     }
 
     /// Stores an entry again, now that a peer has it. Returns its edit's encoding.
@@ -197,6 +214,7 @@ impl EditLog {
             }
         }
         self.checkpoint_at_bytes = self.bytes + self.least_bytes + checkpoint_bytes / 2;
+        self.discount_bytes = checkpoint_bytes * 3 / 2;
     }
 
     /// The entries up to `position`, but those that are `lone`.

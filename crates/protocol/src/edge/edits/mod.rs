@@ -10,6 +10,7 @@
 //! Invariant: an edge that shows an insert or a delete has every removal of that key which the edit's
 //! author had, unless all copies of that removal are lost. So no older row can follow the edit.
 
+mod bulk;
 mod deferred;
 mod encoding;
 mod fetching;
@@ -21,6 +22,7 @@ mod news;
 mod order;
 mod pages;
 mod permits;
+mod pipeline;
 mod removals;
 mod rows;
 mod snapshots;
@@ -30,6 +32,7 @@ mod wire;
 
 use std::{collections::BTreeMap, sync::Arc, thread};
 
+use bulk::Unmerged;
 use bytes::Bytes;
 use deferred::Deferred;
 pub(super) use deferred::DeferredStamp;
@@ -46,6 +49,7 @@ pub(crate) use order::Order;
 pub(super) use order::rests_on_overlay;
 use pages::{PAGE_BYTES, Section};
 pub(super) use permits::{Enclosure, Permit};
+use pipeline::{PARALLEL_START_BYTES, pipeline};
 use removals::Removals;
 use rows::RowEdits;
 pub(super) use snapshots::{MergedTables, are_stored_edits_of, batches_of_edits};
@@ -68,9 +72,6 @@ use crate::{
 
 /// How often relayed edits are gone through. A device has each edge's in order, but not all of them.
 const RELAY_PASSES: usize = 4;
-
-/// With a checkpoint of this size, a start derives views on two threads. See journal/large-tables.md.
-const PARALLEL_START_BYTES: usize = 1 << 20;
 
 pub(super) struct Edits {
     pub latest: Replica,
@@ -95,6 +96,7 @@ pub(super) struct Edits {
     sources: BTreeMap<EdgeId, Source>,
     search: Search,
     transfer: Option<Transfer>,
+    unmerged: Option<Unmerged>,
 }
 
 /// Edits that have their dots, and are merged nowhere yet.
@@ -129,7 +131,8 @@ impl Edits {
             latest.merge(lone.backlog());
         }
         let mut unsettled = Unsettled::open(tuning.relay_bytes, disk)?;
-        let replay = |position, origin, edit: Catalog, bytes: &[u8]| {
+        let replay = |(position, origin, edit, bytes): (_, _, Catalog, Vec<u8>)| {
+            let bytes = &bytes[..];
             removals.note(origin, &edit, bytes, latest.catalog());
             if origin == Origin::Peer && !is_alone {
                 unsettled.note(&edit, bytes);
@@ -142,7 +145,14 @@ impl Edits {
                 Origin::Peer | Origin::Difference => safe.merge_with_twin(&mut latest, &edit),
             }
         };
-        let log = EditLog::open(vocabulary, tuning.log_bytes, checkpoint_bytes, disk, replay)?;
+        let mut read_bytes = checkpoint_bytes;
+        let log = pipeline(replay, |replay| {
+            let replay = |position, origin, edit, bytes: &[u8]| {
+                read_bytes += bytes.len();
+                replay((position, origin, edit, bytes.to_vec()), bytes.len());
+            };
+            EditLog::open(vocabulary, tuning.log_bytes, checkpoint_bytes, disk, replay)
+        })?;
         let mut edits = Self {
             latest,
             safe,
@@ -162,8 +172,9 @@ impl Edits {
             sources: BTreeMap::new(),
             search: Search::default(),
             transfer: Transfer::load(disk)?,
+            unmerged: None,
         };
-        edits.derive_views(checkpoint_bytes >= PARALLEL_START_BYTES);
+        edits.derive_views(read_bytes >= PARALLEL_START_BYTES);
         Ok(edits)
     }
 
@@ -224,9 +235,9 @@ impl Edits {
         self.lone.holds_back_copied()
     }
 
-    /// Rises with each edit that is merged.
-    pub fn logged_count(&self) -> u64 {
-        self.log.appended_count()
+    /// Rises with each edit that is logged, and again if that is merged only later.
+    pub fn change_count(&self) -> u64 {
+        2 * self.log.appended_count() - u64::from(self.has_unmerged())
     }
 
     pub fn lone_count(&self) -> usize {
@@ -259,7 +270,7 @@ impl Edits {
                 Edit::Update { key, .. } | Edit::Delete { key, .. } => key.clone(),
             };
             let removals = self.removals.of_key(table, key.clone(), &mut rests_on);
-            let rows = self.latest.catalog().table(table).get(&key).map(|(presence, _)| presence);
+            let rows = self.latest.catalog().table(table).presences(key.clone());
             if let Edit::Update { .. } = edit {
                 // A removed row could hide the updated one. But to repeat its removal could leave
                 // the key with no row at all, so the update waits for the edit that removed it.
@@ -327,6 +338,7 @@ impl Edits {
     }
 
     fn show(&mut self, edit: Catalog, bytes: &[u8], disk: &mut dyn Storage) {
+        self.merge_logged();
         self.note_news(None, &edit);
         if self.is_alone {
             self.merge_safe(Origin::Peer, &edit, bytes, disk);
@@ -371,6 +383,7 @@ impl Edits {
         bytes: &[u8],
         disk: &mut dyn Storage,
     ) {
+        self.merge_logged();
         self.note_news(from, edit);
         self.merge_safe(origin, edit, bytes, disk);
     }
@@ -389,6 +402,7 @@ impl Edits {
     ) -> u64 {
         self.digest = None;
         self.removals.note(origin, edit, bytes, self.latest.catalog());
+        self.log.discount(edit, bytes.len());
         self.log.append(origin, edit.seen(), bytes, disk)
     }
 
@@ -396,10 +410,7 @@ impl Edits {
         if !self.seen().covers(edit.seen()) {
             self.publish_copied(disk);
             self.record(origin, edit, bytes, disk);
-            if origin == Origin::Peer && !self.is_alone {
-                self.unsettled.note(edit, bytes);
-            }
-            self.safe.merge_with_twin(&mut self.latest, edit);
+            self.merge_into_both(origin, edit, bytes);
         } else if origin == Origin::Peer && !self.is_published(edit.seen()) {
             // A client has committed the same stamp here, and later edits may follow it.
             self.publish_copied(disk);
@@ -411,6 +422,14 @@ impl Edits {
         }
     }
 
+    fn merge_into_both(&mut self, origin: Origin, edit: &Catalog, bytes: &[u8]) {
+        self.digest = None;
+        if origin == Origin::Peer && !self.is_alone {
+            self.unsettled.note(edit, bytes);
+        }
+        self.safe.merge_with_twin(&mut self.latest, edit);
+    }
+
     /// Notes that `peer` has `dots` on disk.
     fn note_held_by(&mut self, peer: EdgeId, dots: &DotSet, io: &mut Io) {
         self.confirm(dots, io.disk);
@@ -419,6 +438,7 @@ impl Edits {
 
     /// Makes safe the lone edits that a second disk with `dots` allows.
     fn confirm(&mut self, dots: &DotSet, disk: &mut dyn Storage) {
+        self.merge_logged();
         self.lone.note_copied(dots);
         if let Some(backlog) = self.lone.pop_safe_backlog(disk) {
             for page in backlog.pages_since(&DotSet::new(), PAGE_BYTES) {
@@ -500,7 +520,7 @@ impl Edits {
             io.note("lone_edits_merged");
             // One that devices are sent already must not be in the backlog alone at the next start.
             if self.lone.backlog().seen().intersects(self.safe.catalog().seen()) {
-                self.log.checkpoint(self.safe.catalog(), &self.lone.positions(), io.disk);
+                self.checkpoint(io.disk);
             }
         }
         let abandoned = self.deferred.on_round(roll_call, io.disk);
@@ -522,7 +542,8 @@ impl Edits {
             self.show_deferred(due, io.disk);
         }
         self.news.tell(neighbours, io);
-        if self.checkpoint_if_due(io.disk) {
+        let is_put_off = self.unmerged.as_ref().is_some_and(|it| it.puts_off_checkpoint);
+        if !is_put_off && self.checkpoint_if_due(io.disk) {
             io.note("tables_checkpointed");
         }
     }
@@ -530,9 +551,14 @@ impl Edits {
     fn checkpoint_if_due(&mut self, disk: &mut dyn Storage) -> bool {
         let is_due = self.log.is_checkpoint_due();
         if is_due {
-            self.log.checkpoint(self.safe.catalog(), &self.lone.positions(), disk);
+            self.checkpoint(disk);
         }
         is_due
+    }
+
+    fn checkpoint(&mut self, disk: &mut dyn Storage) {
+        self.merge_logged();
+        self.log.checkpoint(self.safe.catalog(), &self.lone.positions(), disk);
     }
 }
 

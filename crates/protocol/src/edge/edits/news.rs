@@ -39,6 +39,11 @@ impl News {
         }
     }
 
+    /// The edits that no peer has brought, and that none has been told of yet.
+    pub fn own(&self) -> Option<&DotSet> {
+        self.untold.get(&None)
+    }
+
     pub fn on_round(&mut self) {
         self.told_in_round = 0;
     }

@@ -3,7 +3,7 @@
 use driftwood_flow::{App, Catalog};
 use driftwood_lattice::DotSet;
 
-use super::encoding::decode_catalog;
+use super::{encoding::decode_catalog, pipeline::pipeline};
 use crate::{OpenError, Storage, storage::Space, stored};
 
 /// Pages on disk have about this size.
@@ -68,15 +68,17 @@ impl Section {
         self,
         app: &App,
         disk: &mut dyn Storage,
-        mut take: impl FnMut(Catalog),
+        take: impl FnMut(Catalog) + Send,
     ) -> Result<usize, OpenError> {
         let (mut bytes, mut is_sound) = (0, true);
-        self.scan(disk, &mut |record| {
-            bytes += record.len();
-            match decode_catalog(record, app) {
-                Ok(page) => take(page),
-                Err(_) => is_sound = false,
-            }
+        pipeline(take, |take| {
+            self.scan(disk, &mut |record| {
+                bytes += record.len();
+                match decode_catalog(record, app) {
+                    Ok(page) => take(page, record.len()),
+                    Err(_) => is_sound = false,
+                }
+            })
         });
         if is_sound { Ok(bytes) } else { Err(OpenError::Damaged("checkpoint")) }
     }

@@ -89,11 +89,10 @@ impl Edits {
         if io.now < due {
             return;
         }
-        let lone = self.lone.positions();
-        let old = self.log.shared_through(position, &lone);
+        let old = self.log.shared_through(position, &self.lone.positions());
         if !old.is_empty() {
             io.note("old_edits_forgotten");
-            self.log.checkpoint(self.safe.catalog(), &lone, io.disk);
+            self.checkpoint(io.disk);
             old.into_iter().for_each(|position| self.log.remove(position, io.disk));
         }
         self.rows.cut = (io.now + self.tuning.forget_ms, self.log.appended_count());

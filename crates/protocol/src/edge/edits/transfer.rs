@@ -252,6 +252,7 @@ impl Edits {
     }
 
     fn merge_staged(&mut self, step: Step, last_page: &Catalog, disk: &mut dyn Storage) {
+        self.merge_logged();
         self.publish_copied(disk);
         // Removed rows go first, or a table that was written afresh would be in memory twice.
         let removals = self.safe_rows_removed_by(last_page);

@@ -45,6 +45,7 @@ pub(super) use recovery::histories::Histories;
 pub(super) use recovery::pact::PactMessage;
 pub(super) use recovery::{restored::count_stored, retained_log::retained_batches};
 use replication::backlog_age::Arrivals;
+pub(super) use replication::backlog_age::Owed;
 use replication::copying::Recopy;
 pub(super) use replication::exchange::{Holding, Offered};
 use replication::merging::Merging;
@@ -370,7 +371,7 @@ impl Ledgers {
         let mut keepers = self.mates_in(ledger);
         let place = usize::from(self.me.0) % keepers.len().max(1);
         keepers.rotate_left(place);
-        keepers.sort_by_key(|&keeper| io.links.is_suspect(keeper, io.now));
+        keepers.sort_by_key(|&it| (io.links.is_suspect(it, io.now), io.links.is_straggler(it)));
         keepers
     }
 

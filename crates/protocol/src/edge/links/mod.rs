@@ -7,6 +7,7 @@ mod confirmations;
 mod neighbours;
 mod parcels;
 mod silences;
+mod straggling;
 mod ties;
 mod window;
 
@@ -19,6 +20,7 @@ use driftwood_wire::{Features, edge::Feature};
 pub(super) use neighbours::{Neighbours, Sibling};
 use parcels::Parcels;
 pub(super) use silences::{Silences, Silent};
+pub(super) use straggling::{LATE_EVIDENCE_MS, Straggling};
 pub(super) use ties::{TieNews, Ties};
 pub(super) use window::Places;
 use window::Window;
@@ -64,6 +66,7 @@ pub(super) struct Links {
     peers: BTreeMap<EdgeId, Peer>,
     pub confirmations: Confirmations,
     pub ties: Ties,
+    pub straggling: Straggling,
     parcels: Parcels,
     outputs: Vec<Output>,
     /// The peers whose answers to this turn are waited for.
@@ -85,6 +88,7 @@ struct Peer {
     heard_until: Millis,
     /// As of its last hello.
     is_caught_up: bool,
+    is_straggling: bool,
     /// Until when it is known to hear us too.
     alive_until: Millis,
     /// What is left of [`HEALING_MS`] since the link came alive. It passes half as fast at a slow edge.
@@ -131,6 +135,7 @@ impl Links {
             peers: BTreeMap::new(),
             confirmations: Confirmations::default(),
             ties: Ties::default(),
+            straggling: Straggling::default(),
             parcels: Parcels::new(piece_bytes),
             outputs: Vec::new(),
             pressed: BTreeSet::new(),
@@ -238,7 +243,14 @@ impl Links {
     }
 
     /// Notes how far a message of `bytes` shows both directions of its link to have come, and its sender's features.
-    pub fn hear_places(&mut self, from: EdgeId, envelope: &Envelope, bytes: usize, now: Millis) {
+    pub fn hear_places(
+        &mut self,
+        from: EdgeId,
+        envelope: &Envelope,
+        bytes: usize,
+        came_at: Millis,
+        now: Millis,
+    ) {
         let peer = self.peers.entry(from).or_default();
         if peer.run.is_some_and(|run| run != envelope.run) {
             peer.window.on_new_session();
@@ -247,7 +259,8 @@ impl Links {
         if envelope.features.has(Feature::Ties) {
             self.ties.hear(from, &envelope.ties);
         }
-        peer.heard_at = now;
+        // The shell may hand messages over in another order than they came.
+        peer.heard_at = peer.heard_at.max(came_at);
         peer.window.note_received(envelope.places, bytes, now);
         peer.features = envelope.features;
     }
@@ -284,6 +297,7 @@ impl Links {
         let was_alive = self.is_alive(from, now);
         let peer = self.peers.entry(from).or_default();
         peer.is_caught_up = hello.is_caught_up && !hello.is_backlogged;
+        peer.is_straggling = hello.is_straggling;
         if hello.needs_you {
             peer.needs_us_until = now + SILENCE_MS + self.patience_ms;
         }
@@ -320,6 +334,16 @@ impl Links {
     /// Whether the link is alive, and `edge` is neither catching up nor far behind.
     pub fn is_serving(&self, edge: EdgeId, now: Millis) -> bool {
         self.is_alive(edge, now) && self.peers[&edge].is_caught_up
+    }
+
+    /// Whether the last hello from `edge` said that it is a [straggler](Straggling).
+    pub fn is_straggler(&self, edge: EdgeId) -> bool {
+        self.peers.get(&edge).is_some_and(|peer| peer.is_straggling)
+    }
+
+    /// Whether `edge` straggles, and this edge does not. Among stragglers, to go around one only adds work.
+    pub fn outpaces(&self, edge: EdgeId) -> bool {
+        self.is_straggler(edge) && !self.straggling.is_on()
     }
 
     /// Whether one of the last two rounds has shown the link to be alive.
@@ -417,7 +441,9 @@ impl Links {
     /// Whether so much is on its way to `edge` that no client could wait for more.
     pub fn is_clogged(&self, edge: EdgeId, now: Millis) -> bool {
         let (window, taken) = self.window_and_taken_bytes(edge, now);
-        taken + self.parcels.unsent_offer_bytes(edge) > CLOGGED_WINDOWS * window
+        // No client waits for a straggler. But hellos wait in its socket behind all that it has been sent.
+        let windows = if self.outpaces(edge) { 1 } else { CLOGGED_WINDOWS };
+        taken + self.parcels.unsent_offer_bytes(edge) > windows * window
     }
 
     fn window_and_taken_bytes(&self, edge: EdgeId, now: Millis) -> (usize, usize) {

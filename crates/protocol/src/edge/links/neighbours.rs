@@ -18,6 +18,8 @@ const ROUNDS_PER_PROBE: usize = 4;
 /// In a large split many contacts miss their mates, and to try those all the time would slow it down.
 /// So they are tried once in this many rounds, which is five seconds.
 const ROUNDS_PER_DETOUR: usize = 6;
+/// Beside a contact that straggles, up to so many others are tried, one more in every second round.
+const SPARES: usize = 3;
 /// An edge has at least this many members, if there are as many. With fewer, a split of a small
 /// cluster would often leave an edge beside others, and yet with none that makes its edits safe.
 const MEMBERS_MIN: usize = 8;
@@ -76,9 +78,17 @@ pub(in crate::edge) struct Sibling {
     probed: usize,
     /// Rounds in a row in which it has had no contact.
     silent_rounds: usize,
+    /// Rounds in a row in which it has sought a contact that does not straggle.
+    seeking_rounds: usize,
 }
 
 impl Sibling {
+    /// The edges that are tried in place of a straggler. They lie far apart, so that they seldom share its trouble.
+    fn spares(&self) -> impl Iterator<Item = EdgeId> {
+        let spread = self.edges.iter().step_by(self.edges.len().div_ceil(SPARES + 1));
+        spread.skip(1).take(self.seeking_rounds.div_ceil(2)).copied()
+    }
+
     /// Which of the `mates` reports it while it is silent: at best one that reaches it.
     fn stand_in(
         &self,
@@ -130,6 +140,7 @@ impl Neighbours {
                 unreached_by: BTreeSet::new(),
                 probed: 0,
                 silent_rounds: 0,
+                seeking_rounds: 0,
             }
         };
         let mates = BTreeSet::from_iter(keepers.copied().filter(|&edge| edge != me));
@@ -177,17 +188,31 @@ impl Neighbours {
     }
 
     /// Gives each subtree a live contact if it has one: the preferred, or else the present one.
-    /// An edge that is catching up has old totals to report, so any other goes before it.
+    /// An edge that is catching up has old totals to report, so any other goes before it. So does a straggler,
+    /// unless this edge is one too: nobody waits for its totals then, and a new contact would only add to its work.
     pub fn choose(&mut self, links: &Links, now: Millis) {
         for sibling in &mut self.siblings {
-            let mut choices =
-                sibling.edges[..1].iter().chain(&sibling.contact).chain(&sibling.edges);
-            let serving = choices.clone().find(|&&edge| links.is_serving(edge, now));
+            let usual = sibling.edges[..1].iter().chain(&sibling.contact);
+            let mut choices = usual.clone().chain(&sibling.edges);
+            let prompt = usual
+                .chain(sibling.edges.iter().take_while(|_| !links.straggling.is_on()))
+                .find(|&&edge| links.is_serving(edge, now) && !links.is_straggler(edge));
+            let serving = prompt.or_else(|| choices.clone().find(|&&it| links.is_serving(it, now)));
             let contact =
                 serving.or_else(|| choices.find(|&&edge| links.is_alive(edge, now))).copied();
             if contact != sibling.contact {
                 sibling.last_replaced = std::mem::replace(&mut sibling.contact, contact);
             }
+        }
+    }
+
+    /// Once a round: links to [spares](Sibling::spares) where the contact straggles.
+    pub fn seek_prompt_contacts(&mut self, links: &Links, now: Millis) {
+        let may_seek = !links.straggling.is_on()
+            && !self.members.iter().any(|&it| self.is_healing(it, links, now));
+        for Sibling { contact, seeking_rounds, .. } in &mut self.siblings {
+            let seeks = may_seek && contact.is_some_and(|it| links.is_straggler(it));
+            *seeking_rounds = if seeks { *seeking_rounds + 1 } else { 0 };
         }
     }
 
@@ -294,7 +319,9 @@ impl Neighbours {
         let detours = self.siblings.iter().flat_map(|sibling| &sibling.detours);
         // A watch goes in a hello. Without one, a second contact would report nothing, and seem ever older.
         let seconds = self.siblings.iter().filter_map(Sibling::watched_second);
-        self.members.iter().chain(detours).copied().chain(contacts).chain(seconds).collect()
+        let spares = self.siblings.iter().flat_map(Sibling::spares);
+        let others = contacts.chain(seconds).chain(spares);
+        self.members.iter().chain(detours).copied().chain(others).collect()
     }
 
     /// Allows as many probes as at the start of a silence.

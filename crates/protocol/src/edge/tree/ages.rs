@@ -131,6 +131,12 @@ impl Ages {
         oldest.map_or(Millis::MAX, |at| now.saturating_sub(at))
     }
 
+    /// As of when a node's totals would be, if the reports in hand were merged and all counts shown.
+    pub fn as_of_once_merged(&self, node: Node, shape: &Shape, now: Millis) -> Option<Millis> {
+        let heard = self.under(node, shape).map(|it| it.once_merged(now));
+        heard.chain(self.late_since.map(Some)).fold(Some(now), Option::min)
+    }
+
     /// Whether that age holds for every keeper under the node.
     pub fn is_complete(&self, node: Node, shape: &Shape) -> bool {
         self.excuses_no_mate && self.under(node, shape).all(|it| it.is_complete)
@@ -148,12 +154,14 @@ impl Ages {
 
     /// Whether some total is too old, and none would be with the reports that have come since the last merge.
     pub fn needs_merge(&self, now: Millis) -> bool {
-        self.is_too_old(now) && self.siblings.values().all(|it| !is_old(it.once_merged(now), now))
+        self.too_old(now).is_some()
+            && self.siblings.values().all(|it| !is_old(it.once_merged(now), now))
     }
 
-    /// Whether some total may be too old for a current list.
-    pub fn is_too_old(&self, now: Millis) -> bool {
-        self.siblings.values().any(|it| is_old(it.as_of, now))
+    /// A sibling whose totals may be too old for a current list, with its contact, and as of when they are.
+    pub fn too_old(&self, now: Millis) -> Option<(Node, Option<EdgeId>, Option<Millis>)> {
+        let (&node, subtree) = self.siblings.iter().find(|(_, it)| is_old(it.as_of, now))?;
+        Some((node, subtree.contact, subtree.as_of))
     }
 }
 

@@ -11,6 +11,7 @@
 mod ages;
 mod cells;
 mod closing;
+mod deadlines;
 mod entries;
 mod floor;
 mod levels;

@@ -7,6 +7,7 @@
 //! subtree that is out of reach have stopped, whatever the load.
 //!
 //! Reports go once a round. Those of a busy edge go in [waves](super::waves), as [streams](super::streams).
+//! Totals that are about to be too old go at a [deadline](super::deadlines).
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,7 @@ use driftwood_wire::edge::Feature;
 use super::{
     Buckets, Entries, Node, Tree,
     ages::Ages,
+    deadlines::Deadlines,
     rises::{Frame, Model},
     streams::{Position, Stream},
     waves::{Step, Waves},
@@ -53,6 +55,11 @@ pub(in crate::edge) struct Watch {
 }
 
 impl Watch {
+    /// It has waited so long at the reporter, and the watcher's clock has gone on meanwhile.
+    pub fn note_wait(&mut self, waited_ms: Millis) {
+        self.sent_at = self.sent_at.saturating_add(waited_ms);
+    }
+
     /// Whether its sender has had no report yet.
     pub fn is_new(&self) -> bool {
         matches!(self.has, Has::Totals(_))
@@ -94,7 +101,8 @@ pub(in crate::edge) struct Reports {
     models: BTreeMap<(Node, EdgeId), Model>,
     streams: BTreeMap<Node, Stream>,
     waves: Waves,
-    /// What a wave has asked of this turn.
+    deadlines: Deadlines,
+    /// What a wave or a deadline has asked of this turn.
     step: Option<Step>,
     changes: u64,
     quiet_at: Millis,
@@ -399,7 +407,7 @@ impl Reports {
         }
     }
 
-    /// Must begin each turn. Says what a wave asks of it.
+    /// Must begin each turn. Says what a wave or a deadline asks of it.
     pub fn advance_wave(
         &mut self,
         tree: &Tree,
@@ -415,14 +423,25 @@ impl Reports {
             self.waves.sit_out();
             self.step = None;
         }
+        if self.deadlines.advance(!is_running_late, &self.ages, &tree.shape, now) {
+            self.step = Some(Step::Show);
+        }
         self.step
     }
 
-    pub fn next_timer(&self) -> Option<Millis> {
-        self.waves.next_timer()
+    pub fn next_timer(&self, tree: &Tree, now: Millis) -> Option<Millis> {
+        let deadline = self.deadlines.next_timer(&self.ages, &tree.shape, now);
+        self.waves.next_timer().into_iter().chain(deadline).min()
     }
 
-    /// Sends the reports that a new round or a wave has made due.
+    /// For how long hellos and reports may be left to wait.
+    pub fn doze_ms(&self, tree: &Tree, now: Millis) -> Millis {
+        let deadline =
+            self.waves.next_timer().and(Some(now)).or(self.deadlines.first(&tree.shape, now));
+        deadline.map_or(ROUND_MS, |at| at.saturating_sub(now).min(ROUND_MS))
+    }
+
+    /// Sends the reports that a new round, a wave or a deadline has made due.
     pub fn send_due(
         &mut self,
         is_new_round: bool,
@@ -442,7 +461,9 @@ impl Reports {
         for (&(edge, node), watcher) in &self.watchers {
             // A mate that stands in for a subtree passes on what it hears, whenever that is.
             let is_held = tree.is_own(node) && self.waves.holds_back(node.level(), watcher.wave);
-            let is_due = is_new_round && !is_held || self.waves.is_due(node.level());
+            let is_due = is_new_round && !is_held
+                || self.waves.is_due(node.level())
+                || self.deadlines.is_due(node);
             let rests = watcher.owed_rounds > WINDOW && !watcher.owed_rounds.is_multiple_of(WINDOW);
             if is_due && !rests && !io.links.is_sending(edge, Topic::Report(node)) {
                 due.entry(node).or_default().push(edge);
@@ -455,6 +476,7 @@ impl Reports {
     fn on_round(&mut self, io: &Io) {
         let patience_ms = io.links.patience_ms();
         self.watchers.retain(|_, watcher| io.now < watcher.heard_at + SILENCE_MS + patience_ms);
+        self.deadlines.retain(|node| self.watchers.keys().any(|it| it.1 == node));
         self.comparisons = 0;
         self.compared_at.retain(|_, at| io.now < *at + QUIET_MS + patience_ms);
         if !self.waves.is_busy() {
@@ -494,6 +516,12 @@ impl Reports {
         let (wave, age_ms) =
             (self.waves.completed(node.level()), self.ages.age_ms(node, &tree.shape, io.now));
         let is_complete = self.ages.is_complete(node, &tree.shape);
+        if tree.is_own(node) {
+            self.deadlines.note_report(node, io.now.saturating_sub(age_ms));
+        }
+        if self.deadlines.is_due(node) {
+            io.note("reports_at_deadlines");
+        }
         for &edge in edges {
             let watcher = self.watchers.get_mut(&(edge, node)).expect("it is due");
             let (after, mut frame) = (watcher.sent.tick, None);

@@ -13,7 +13,11 @@ use rayon::prelude::*;
 
 use super::{Event, Part, RunRecord, to_ms};
 use crate::{
-    load::model::{Impressions, Miscount},
+    load::{
+        bounds::Bounds,
+        findings::Finding,
+        model::{Impressions, Miscount},
+    },
     workload::PlannedSync,
 };
 
@@ -22,8 +26,10 @@ const UNWATCHED_MAX_MS: i64 = 5000;
 
 /// What the counters show.
 pub struct Counted {
-    /// `None` if the counters were read while phones still synced.
+    /// `None` if the counters were read while phones still synced, or differ between edges.
     pub miscount: Option<Miscount>,
+    /// What can be said in that case.
+    pub bounds: Option<Bounds>,
     /// The impressions of the syncs that finished.
     pub confirmed: u64,
     /// What became of each batch in doubt, by machine and sync.
@@ -46,13 +52,14 @@ pub enum Fate {
 pub fn check(record: &RunRecord) -> Counted {
     let (mut finished, mut names, mut pieces) = (Vec::new(), Vec::new(), Vec::new());
     let is_at_rest = record.machines.par_iter().all(|it| !it.survived() || has_finished(it));
+    let tables = record.tables.as_ref().filter(|_| is_at_rest && record.edges_agree());
     for (machine, part) in record.machines.iter().enumerate() {
         for (index, sync, is_finished) in begun(part) {
             if is_finished {
                 finished.push(sync);
                 continue;
             }
-            if !is_at_rest {
+            if tables.is_none() {
                 continue;
             }
             // A batch that takes several uploads may be cut between them.
@@ -63,7 +70,8 @@ pub fn check(record: &RunRecord) -> Counted {
         }
     }
     let confirmed = sum(record, &finished);
-    let extra = record.tables.counts.iter().zip(&confirmed).map(|(&all, sum)| all as i64 - sum);
+    let counts = tables.map_or(&[][..], |tables| &tables.counts);
+    let extra = counts.iter().zip(&confirmed).map(|(&all, sum)| all as i64 - sum);
     let (miscount, found) = explain(extra.collect(), &pieces);
 
     let (mut fates, mut unknown) = (BTreeMap::new(), 0);
@@ -72,8 +80,45 @@ pub fn check(record: &RunRecord) -> Counted {
         unknown += piece.iter().filter(|_| fate == Fate::Unknown).map(|it| it.1).sum::<u64>();
     }
     let (confirmed, unwatched_ms) = (confirmed.iter().sum::<i64>(), judge_absent(record, &fates));
-    let miscount = is_at_rest.then_some(miscount);
-    Counted { miscount, confirmed: confirmed as u64, fates, unknown, unwatched_ms }
+    let (miscount, bounds) =
+        if tables.is_some() { (Some(miscount), None) } else { (None, judge_bounds(record)) };
+    Counted { miscount, bounds, confirmed: confirmed as u64, fates, unknown, unwatched_ms }
+}
+
+/// Holds each edge's last counters against all that may have been sent, and against all that had
+/// been called safe when the first of those reads began.
+fn judge_bounds(record: &RunRecord) -> Option<Bounds> {
+    let events = record.machines.iter().filter(|part| part.survived()).flat_map(Part::events);
+    let reads = Vec::from_iter(events.filter_map(|(at_ms, event)| match event {
+        Event::LastCounts { edge, counts, asked_ago_ms } => {
+            Some((at_ms - i64::from(*asked_ago_ms), *edge, counts))
+        }
+        _ => None,
+    }));
+    let first_ms = reads.iter().map(|&(asked_ms, ..)| asked_ms).min()? - 2 * record.clock_error_ms;
+    let (mut safe, mut others) = (Vec::new(), Vec::new());
+    for part in &record.machines {
+        let before = part.events().iter().take_while(|(at_ms, _)| *at_ms < first_ms);
+        let called_safe = BTreeSet::from_iter(before.filter_map(|(_, event)| match *event {
+            Event::Finished { sync, .. } | Event::NotCurrent { sync, is_safe: true, .. } => {
+                Some(sync)
+            }
+            _ => None,
+        }));
+        for (index, sync, _) in begun(part) {
+            if called_safe.contains(&index) { safe.push(sync) } else { others.push(sync) }
+        }
+    }
+    let (safe, others) = (sum(record, &safe), sum(record, &others));
+    let distance = |&(_, edge, counts): &(i64, usize, &Vec<u64>)| {
+        let mut miscount = Miscount::default();
+        for ((&count, &safe), &other) in counts.iter().zip(&safe).zip(&others) {
+            miscount.lost += (safe as u64).saturating_sub(count);
+            miscount.doubled += count.saturating_sub((safe + other) as u64);
+        }
+        (edge, miscount)
+    };
+    Bounds::judge(&Vec::from_iter(reads.iter().map(distance)), &mut record.score.totals().findings)
 }
 
 /// A safe batch outlives its machine. So one that is absent is wrong, unless the history shows that
@@ -90,7 +135,7 @@ fn judge_absent(record: &RunRecord, fates: &BTreeMap<(usize, u32), Fate>) -> Opt
     let (longest_ms, machine) = absent.filter_map(unwatched).max()?;
     if longest_ms > UNWATCHED_MAX_MS {
         let what = format!("a batch is not counted that may have been safe for {longest_ms} ms");
-        record.score.wrong(format_args!("machine {machine}"), what);
+        record.score.found(Finding::Miscount, format_args!("machine {machine}"), what);
     }
     Some(longest_ms)
 }

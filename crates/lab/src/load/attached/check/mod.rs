@@ -24,7 +24,7 @@ use super::{
     share::{Share, Terms},
 };
 use crate::{
-    load::{model::Tables, score::Score},
+    load::{findings::Finding, model::Tables, score::Score},
     workload::Plan,
 };
 
@@ -35,9 +35,9 @@ pub struct Options {
     #[arg(value_name = "HISTORY", required = true)]
     histories: Vec<PathBuf>,
 
-    /// The `tables` of any one machine.
+    /// The `tables` of any one machine. A machine has none if its edges never came to rest.
     #[arg(long, value_name = "FILE")]
-    tables: PathBuf,
+    tables: Option<PathBuf>,
 
     /// The faults that you injected: see docs/reference/lab.md.
     #[arg(long, value_name = "FILE")]
@@ -58,7 +58,7 @@ struct RunRecord {
     plan: std::sync::Arc<Plan>,
     machines: Vec<Part>,
     faults: Vec<Fault>,
-    tables: Tables,
+    tables: Option<Tables>,
     clock_error_ms: i64,
     score: Score,
 }
@@ -106,8 +106,10 @@ impl RunRecord {
             let earlier = machines[history.header.machine].history.replace(history);
             ensure!(earlier.is_none(), "{} is its machine's second history", path.display());
         }
-        let (tables, clock_error_ms) =
-            (history::load(&options.tables)?, options.clock_error_ms.into());
+        let (tables, clock_error_ms) = (
+            options.tables.as_deref().map(history::load).transpose()?,
+            options.clock_error_ms.into(),
+        );
         let (score, plan) = (Score::new(&plan), plan.into());
         Ok(Self { terms, plan, machines, faults, tables, clock_error_ms, score })
     }
@@ -115,9 +117,10 @@ impl RunRecord {
     /// Each machine that survived must have ended with the same tables, and found nothing wrong.
     /// Nothing may have restarted but for a fault.
     fn check_ends(&self) {
-        let hash = history::hash(&self.tables);
+        let hash = self.tables.as_ref().map(history::hash);
         for (machine, part) in self.machines.iter().enumerate() {
-            let wrong = |what: &str| self.score.wrong(format_args!("machine {machine}"), what);
+            let wrong =
+                |kind, what: &str| self.score.found(kind, format_args!("machine {machine}"), what);
             let mut hashes = None;
             for (at_ms, event) in part.events() {
                 let is_explained = || self.faults.iter().any(|it| it.restarts(machine, *at_ms));
@@ -127,21 +130,40 @@ impl RunRecord {
                 };
                 match event {
                     Event::Ended { tables } => hashes = Some(tables),
-                    Event::Scored(scored) => self.score.add(scored.wrong, &scored.findings),
+                    Event::Scored(scored) => self.score.totals().findings.add(&scored.findings),
                     _ if restarted && !is_explained() => {
-                        wrong(&format!("no fault explains a restart at {} s", at_ms / 1000));
+                        wrong(
+                            Finding::BadRecord,
+                            &format!("no fault explains a restart at {} s", at_ms / 1000),
+                        );
                     }
                     _ => {}
                 }
             }
-            let is_same = |&edge: &usize| hashes.is_some_and(|all| all.contains(&(edge, hash)));
+            let is_same = |&edge: &usize| {
+                hashes.zip(hash).is_some_and(|(all, hash)| all.contains(&(edge, hash)))
+            };
             match (part.destroyed_ms, hashes) {
                 (Some(_), _) => {}
-                (None, None) => wrong("its history is missing, or has no end"),
+                (None, None) => wrong(Finding::BadRecord, "its history is missing, or has no end"),
                 _ if part.share.edges.iter().all(is_same) => {}
-                _ => wrong("an edge did not end with the same tables as the others"),
+                _ => wrong(
+                    Finding::EdgesDisagree,
+                    "an edge did not end with the same tables as the others",
+                ),
             }
         }
+    }
+
+    /// Whether every edge that was not destroyed ended with the same tables.
+    fn edges_agree(&self) -> bool {
+        let events = self.machines.iter().filter(|part| part.survived()).flat_map(Part::events);
+        let ends = events.filter_map(|(_, event)| match event {
+            Event::Ended { tables } => Some(tables),
+            _ => None,
+        });
+        let hashes = Vec::from_iter(ends.flatten().map(|&(_, hash)| hash));
+        hashes.len() == self.survivors().len() && hashes.iter().all(|hash| *hash == hashes[0])
     }
 
     /// The edges that were not destroyed.

@@ -64,9 +64,10 @@ pub fn moments(record: &RunRecord, counted: &Counted) -> Vec<Moment> {
                 _ => add(at_ms + error_ms, Step::Answer(place)),
             }
         }
-        for (&(_, sync), &fate) in counted.fates.range((machine, 0)..(machine + 1, 0)) {
-            if fate != Fate::Absent && !sent[sync as usize] {
-                add(to_ms(part.share.syncs[sync as usize].due_s) - error_ms, Step::Send(sync));
+        for (index, sync) in (0..).zip(&part.share.syncs) {
+            let is_absent = || counted.fates.get(&(machine, index)) == Some(&Fate::Absent);
+            if !sent[index as usize] && part.may_be_unrecorded(sync.due_s) && !is_absent() {
+                add(to_ms(sync.due_s) - error_ms, Step::Send(index));
             }
         }
         for (write, edits) in (0..).zip(&part.share.writes) {

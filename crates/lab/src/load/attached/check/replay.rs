@@ -25,6 +25,7 @@ use crate::{
             history::{Changes, Try},
             share::first_list,
         },
+        findings::Finding,
         model::{
             CapLags, Disturbance, Floor, Impressions, List, Model, SentEdit, Via, Wrong, replay_at,
         },
@@ -224,17 +225,21 @@ impl<'a> Replay<'a> {
             (&Event::NotCurrent { sync, edge, is_safe, .. }, _) => {
                 self.check_stale_list(machine, memory, sync, edge, is_safe);
             }
-            (&Event::Counted { edge, campaign, count, .. }, Some(floor)) => {
+            (&Event::Counted { edge, campaign, count, is_current, .. }, Some(floor)) => {
                 let before = memory.highest_counts.entry((edge, campaign)).or_default();
                 match self.model.check_count(campaign, count, &floor) {
                     Ok(()) if count >= *before => *before = count,
                     Ok(()) => {
-                        score.backward(
+                        score.found(
+                            Finding::BackwardRead,
                             operator(edge),
                             format!("count {campaign}: {before}, {count}"),
                         );
                     }
-                    Err(wrong) => score.wrong(operator(edge), wrong),
+                    Err(wrong) => {
+                        let kind = self.model.kind_of_wrong_count(campaign, count, is_current);
+                        score.found(kind, operator(edge), wrong);
+                    }
                 }
             }
             (&Event::Written { write, accepted }, _) => {
@@ -246,7 +251,7 @@ impl<'a> Replay<'a> {
                 // One absent row is reason enough to refuse them all.
                 let reasons = edits.iter().map(|&edit| self.model.refuse_edit(edit, &floor));
                 if let Some(Err(wrong)) = reasons.reduce(Result::or) {
-                    score.wrong(operator(edge), wrong);
+                    score.found(Finding::BadReply, operator(edge), wrong);
                 }
             }
             (&Event::Streamed { edge, .. }, _) => {
@@ -307,9 +312,10 @@ impl<'a> Replay<'a> {
         let is_excused = is_held_up || !is_current && model.is_held_up(Via::Any);
         let must_show = if is_excused { &Impressions::default() } else { &own };
         if let Err(wrong) = model.check_list(&memory.list, &floor, must_show) {
-            self.record.score.wrong(reader(), wrong);
+            let kind = model.kind_of_wrong_list(&memory.list, None, is_current);
+            self.record.score.found(kind, reader(), wrong);
         } else if let Err(wrong) = memory.check_forward(model, last.iter().chain(&stale_lists)) {
-            self.record.score.backward(reader(), wrong);
+            self.record.score.found(Finding::BackwardRead, reader(), wrong);
         }
         let (place, at, settled_at) = (memory.replaced.len(), self.now, floor.settled_at());
         memory.last_lists.insert(sync.phone, LastList { place, at, settled_at });
@@ -337,11 +343,12 @@ impl<'a> Replay<'a> {
         let must_show =
             &Impressions::of(&if is_due { self.record.plan.batch(sync) } else { vec![] });
         if let Err(wrong) = model.check_list(&memory.list, &open.floor, must_show) {
-            self.record.score.wrong(reader, wrong);
+            let kind = model.kind_of_wrong_list(&memory.list, None, false);
+            self.record.score.found(kind, reader, wrong);
         } else if let Err(wrong) =
             memory.check_forward(model, last.into_iter().chain(&open.stale_lists))
         {
-            self.record.score.backward(reader, wrong);
+            self.record.score.found(Finding::BackwardRead, reader, wrong);
         }
         let shown = LastList { place: memory.replaced.len(), at, settled_at };
         memory.open.get_mut(&index).expect("it was sent").stale_lists.push(shown);
@@ -352,8 +359,10 @@ impl<'a> Replay<'a> {
         let (record, model, edges) = (self.record, &self.model, self.record.survivors());
         replay_at(self.now + Duration::from_millis(1));
         model.agreed();
-        if let Err(wrong) = model.check_tables(&record.tables, &model.floor()) {
-            record.score.wrong("the operator, at the end", wrong);
+        if let Some(tables) = &record.tables
+            && let Err(wrong) = model.check_tables(tables, &model.floor())
+        {
+            record.score.found(Finding::WrongAtTheEnd, "the operator, at the end", wrong);
         }
         let shift = Duration::from_millis(record.clock_error_ms.unsigned_abs());
         let correct = |mut found: CapLags| {

@@ -14,6 +14,9 @@ use super::{
 };
 use crate::{
     load::{
+        bounds::Bounds,
+        currency::CurrencyReport,
+        findings::{Finding, FindingsReport},
         report::{CohortReport, quantile_ms, shown},
         score::{CohortScore, by_cause, by_kind},
         settle::AGREE_MAX,
@@ -42,11 +45,13 @@ pub struct Report {
     timing: TimingReport,
     retries: BTreeMap<String, u64>,
     retry_causes: BTreeMap<String, u64>,
-    wrong_answers: u64,
-    backward_reads: u64,
+    #[serde(flatten)]
+    currency: CurrencyReport,
     impressions: u64,
     lost: Option<u64>,
     doubled: Option<u64>,
+    /// If some syncs never finished, or the edges do not agree.
+    bounds: Option<Bounds>,
     /// Batches that no history shows to be safe: counted, not counted, and either.
     batches_in_doubt: [usize; 3],
     /// The impressions of the last kind. An error could hide only among these.
@@ -72,7 +77,8 @@ pub struct Report {
     #[serde(flatten)]
     costs: Costs,
     phases: Phases,
-    findings: Vec<String>,
+    #[serde(flatten)]
+    findings: FindingsReport,
 }
 
 impl Report {
@@ -83,11 +89,16 @@ impl Report {
         let agreed_s = |since_ms: i64| Some((agreed_ms? - since_ms).max(0) as f64 / 1e3);
         let agree_s = agreed_s(healed_ms.into_iter().fold(sums.last_write_ms, i64::max));
         if agree_s.is_none_or(|after_s| after_s > AGREE_MAX.as_secs_f64()) {
-            record.score.wrong("the operator", "the edges' digests do not agree within a minute");
+            record.score.found(
+                Finding::EdgesDisagree,
+                "the operator",
+                "the edges' digests do not agree within a minute",
+            );
         }
         let syncs_due = sums.cohorts.iter().map(|cohort| cohort.due).sum();
         let syncs_finished = sums.cohorts.iter().map(|cohort| cohort.waits.count()).sum();
-        let (totals, [sent, accepted, refused]) = (record.score.totals(), sums.writes);
+        let (mut totals, [sent, accepted, refused]) = (record.score.totals(), sums.writes);
+        let currency = sums.currency.judge(&record.survivors(), &mut totals.findings);
         let mut faults_declared = BTreeMap::new();
         for fault in &record.faults {
             *faults_declared.entry(fault.kind).or_default() += fault.machines.len();
@@ -98,7 +109,7 @@ impl Report {
         let after = |ms: i64| Duration::from_millis(ms.max(0).unsigned_abs());
         let spans = record.faults.iter().map(|fault| after(fault.from_ms)..after(fault.over_ms));
         Self {
-            passed: totals.wrong_answers + totals.backward_reads == 0
+            passed: !totals.findings.fail_the_run()
                 && counted.miscount == Some(Default::default())
                 && syncs_finished == syncs_due,
             seed: plan.seed(),
@@ -110,11 +121,14 @@ impl Report {
             syncs_due,
             syncs_finished,
             syncs_resumed: sums.resumed,
-            wrong_answers: totals.wrong_answers,
-            backward_reads: totals.backward_reads,
+            currency,
             impressions: counted.confirmed,
             lost: counted.miscount.map(|it| it.lost),
-            doubled: counted.miscount.map(|it| it.doubled),
+            doubled: counted
+                .miscount
+                .map(|it| it.doubled)
+                .or(counted.bounds.map(|it| it.above_sent)),
+            bounds: counted.bounds,
             batches_in_doubt: [Fate::Counted, Fate::Absent, Fate::Unknown].map(with_fate),
             impressions_in_doubt: counted.unknown,
             uncounted_unwatched_s: counted.unwatched_ms.map(|ms| ms as f64 / 1e3),
@@ -134,7 +148,7 @@ impl Report {
             cohorts: cohorts.map(|((name, _), score)| (name, CohortReport::new(score))).collect(),
             costs: Costs::of(record),
             phases: Phases::of(record),
-            findings: totals.findings.clone(),
+            findings: totals.findings.report(),
             timing: TimingReport::new(&timings, syncs_due),
             retries: by_kind(&sums.retries),
             retry_causes: sums.retries,
@@ -156,7 +170,8 @@ impl fmt::Display for Report {
         {
             writeln!(f, "{name:<20}{figures}")?;
         }
-        self.findings.iter().try_for_each(|finding| writeln!(f, "\n{finding}"))?;
+        self.bounds.iter().try_for_each(|bounds| writeln!(f, "{:<20}{bounds}", "bounds"))?;
+        write!(f, "{}", self.findings)?;
         match (self.passed, self.syncs_due - self.syncs_finished) {
             (true, _) => write!(f, "\nPASSED"),
             (false, 0) => write!(f, "\nFAILED"),
@@ -166,8 +181,8 @@ impl fmt::Display for Report {
 }
 
 impl Report {
-    fn lines(&self) -> [(&'static str, String); 10] {
-        let Self { caps_reached, wrong_answers, backward_reads, .. } = self;
+    fn lines(&self) -> [(&'static str, String); 11] {
+        let Self { caps_reached, .. } = self;
         let [lost, doubled] = [self.lost, self.doubled].map(|it| shown(it.map(|it| it as f64), 0));
         let Self { edits_accepted: ok, edits_refused, edits_unanswered, impressions, .. } = self;
         let lags = [self.cap_lag_p50_ms, self.cap_lag_p99_ms, self.cap_lag_calm_p99_ms];
@@ -187,7 +202,8 @@ impl Report {
             ("faults declared", by_cause(&self.faults_declared)),
             ("after a healing", self.stalls.to_string()),
             ("batches in doubt", self.doubts()),
-            ("answers", format!("{wrong_answers} wrong, {backward_reads} backward")),
+            ("current", self.currency.to_string()),
+            ("answers", self.findings.answers()),
             ("impressions", format!("{lost} lost, {doubled} doubled, of {impressions}")),
         ]
     }

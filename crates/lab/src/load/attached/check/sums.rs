@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use super::{Event, RunRecord, to_ms};
 use crate::{
-    load::{score::CohortScore, timing::Arrivals},
+    load::{currency::Currency, score::CohortScore, timing::Arrivals},
     workload::PlannedSync,
 };
 
@@ -14,6 +14,7 @@ pub struct Sums {
     pub cohorts: Vec<CohortScore>,
     /// When the syncs that [`Self::cohorts`] counts were due.
     pub due: Arrivals,
+    pub currency: Currency,
     pub phones: usize,
     pub real_phones: usize,
     pub resumed: u64,
@@ -28,7 +29,9 @@ pub struct Sums {
 impl Sums {
     pub fn of(record: &RunRecord) -> Self {
         let cohorts = vec![CohortScore::default(); record.plan.cohorts().count()];
-        let mut sums = Self { cohorts, ..Self::default() };
+        let healed_ms = record.faults.iter().map(|fault| fault.healed_ms().max(0).unsigned_abs());
+        let currency = Currency::new(healed_ms.max().map(Duration::from_millis));
+        let mut sums = Self { cohorts, currency, ..Self::default() };
         for part in &record.machines {
             let cohort_of =
                 |sync: u32| record.plan.cohort_of(part.share.syncs[sync as usize].phone);
@@ -37,10 +40,14 @@ impl Sums {
                 match *event {
                     Event::Sent { sync } => _ = open.insert(sync, false),
                     Event::Resumed => open.values_mut().for_each(|resumed| *resumed = true),
-                    Event::Finished { sync, .. } => {
+                    Event::Finished { sync, ref tries, is_current, .. } => {
                         let planned = &part.share.syncs[sync as usize];
                         let wait_ms = (at_ms - to_ms(planned.due_s)).max(0).unsigned_abs();
                         sums.cohorts[cohort_of(sync)].waits.record(Duration::from_millis(wait_ms));
+                        let current_at = tries.last().filter(|_| is_current).map(|it| it.edge);
+                        let reader = format_args!("phone {}", planned.phone);
+                        let findings = &mut record.score.totals().findings;
+                        sums.currency.finish(due(planned), current_at, reader, findings);
                         if !part.survived() {
                             sums.add_due(record, planned);
                         }
@@ -69,7 +76,8 @@ impl Sums {
 
     fn add_due(&mut self, record: &RunRecord, sync: &PlannedSync) {
         self.cohorts[record.plan.cohort_of(sync.phone)].due += 1;
-        self.due.record(Duration::from_secs_f64(sync.due_s.max(0.0)));
+        self.due.record(due(sync));
+        self.currency.begin(due(sync), sync.edge);
     }
 
     /// Adds what is the same whichever machine saw it.
@@ -96,4 +104,8 @@ impl Sums {
         let join = |a: Option<(u64, i64)>, b| a.zip(b).filter(|(a, b): &(_, (_, _))| a.0 == b.0);
         lasts.reduce(|a, b| join(a, b).map(|(a, b)| a.max(b)))?.map(|(_, since_ms)| since_ms)
     }
+}
+
+fn due(sync: &PlannedSync) -> Duration {
+    Duration::from_secs_f64(sync.due_s.max(0.0))
 }

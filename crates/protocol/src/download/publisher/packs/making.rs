@@ -5,8 +5,7 @@
 use driftwood_lattice::{DotSet, Lattice};
 
 use super::{
-    AGE_PER_WASTE, ANSWERS_PER_PACK, BURST_BYTES, Kind, Pack, Packer, Packs, Source, Unsuitable,
-    parts, tail::Tail,
+    AGE_PER_WASTE, BURST_BYTES, Kind, Pack, Packer, Packs, Source, Unsuitable, parts, tail::Tail,
 };
 use crate::download::{
     PackId,
@@ -88,7 +87,7 @@ impl Packs {
             outdated_rounds: 0,
             tail,
         };
-        packer.answers_first = ANSWERS_PER_PACK;
+        packer.answers_first = packer.answers_per_pack();
         packer.total_bytes += offset as u64;
         packer.made.push((id, bytes.into()));
         self.packs.retain(|_, pack| packer.has_kept(pack));

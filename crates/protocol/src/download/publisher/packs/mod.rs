@@ -37,8 +37,12 @@ const AGE_PER_STOPGAP: u64 = 2;
 const AGE_PER_BORROWED: u64 = 16;
 /// A pack that can wait is made once so many answers have been given since the last, or a round has begun.
 const ANSWERS_PER_PACK: u32 = 16;
+/// With more answers than that allows, so many are spread over a round. Each takes about a dozen returns' time.
+const PACKS_PER_ROUND: u32 = 8;
 /// A pack is named for so many rounds, which is 30 s, after a row that it may have has left the relation.
 const OUTDATED_ROUNDS_MAX: u32 = 36;
+/// In a crowd it is made again from this age on. Otherwise all of a storm's packs would be needed at once.
+const OUTDATED_ROUNDS_DUE: u32 = OUTDATED_ROUNDS_MAX - 4;
 /// How many bytes of packs may be made in a round of 0.8 s, which is 2 to 3% of a core.
 const ROUND_BYTES: u64 = 2 << 20;
 /// How many may be made at once, and so the size of the largest pack.
@@ -56,6 +60,8 @@ pub(super) struct Packer {
     allowance_bytes: u64,
     /// How many more answers come before a pack that can wait.
     answers_first: u32,
+    /// How many were asked for in the last round, and in this one.
+    answers: [u32; 2],
 }
 
 /// The packs of one relation.
@@ -114,12 +120,18 @@ impl Packer {
             total_bytes: 0,
             allowance_bytes: BURST_BYTES,
             answers_first: 0,
+            answers: [0; 2],
         }
     }
 
     pub fn on_round(&mut self) {
         self.allowance_bytes = BURST_BYTES.min(self.allowance_bytes + ROUND_BYTES);
-        self.answers_first = 0;
+        (self.answers_first, self.answers) = (0, [self.answers[1], 0]);
+    }
+
+    /// How many answers come between two packs that can wait.
+    fn answers_per_pack(&self) -> u32 {
+        ANSWERS_PER_PACK.max(self.answers[0].max(self.answers[1]) / PACKS_PER_ROUND)
     }
 
     /// Whether to begin a pack in place of one that costs each device `waste_bytes`. The less that is,
@@ -223,7 +235,9 @@ impl Packs {
         if let Some((&(_, time), pack)) = near.find(|(_, pack)| is_usable(pack)) {
             let tail_bytes = length(pack.tail.piece(source));
             let fresh_bytes = (pack.bytes / PACK_PER_TAIL).max(packer.sizes.part_bytes / 4);
-            is_best = time == base && tail_bytes <= fresh_bytes;
+            let is_expiring = pack.outdated_rounds >= OUTDATED_ROUNDS_DUE
+                && packer.answers_per_pack() > ANSWERS_PER_PACK;
+            is_best = time == base && tail_bytes <= fresh_bytes && !is_expiring;
             if tail_bytes <= fresh_bytes.max(pack.bytes / 2) {
                 let early_bytes = pack.bytes as u64 * (base - time) / (now - time).max(1);
                 is_affordable = packer.can_replace(pack, tail_bytes as u64 + early_bytes);
@@ -232,6 +246,7 @@ impl Packs {
                 outgrown = Some(time);
             }
         }
+        packer.answers[1] = packer.answers[1].saturating_add(1);
         packer.answers_first = packer.answers_first.saturating_sub(1);
         let can_wait = chosen.is_some() && packer.answers_first > 0;
         let is_due = !is_best && !can_wait && is_affordable;

@@ -32,6 +32,8 @@ pub(super) struct Tail {
     /// Absent if the records did not fit in one piece.
     body: Option<SharedRecords>,
     later: Section,
+    /// Its removed dots, after the tick of the last of them. Counts move far more often than dots die.
+    removed_dots: Option<(u64, Vec<Bytes>)>,
     idle_rounds: u32,
 }
 
@@ -41,13 +43,14 @@ impl Tail {
         // With its position from the start, a long frontier would be told by its digest.
         let mut request = Request::first(edition, cursor, Request::PIECE_BYTES);
         request.cursor.position = Some(*position);
-        Self { request, piece: None, body: None, later: Section::default(), idle_rounds: 0 }
+        let (piece, body, later, removed_dots) = Default::default();
+        Self { request, piece, body, later, removed_dots, idle_rounds: 0 }
     }
 
     pub fn on_round(&mut self) {
         self.idle_rounds += 1;
         if self.idle_rounds > IDLE_ROUNDS_MAX {
-            (self.piece, self.body, self.later, self.idle_rounds) = Default::default();
+            (self.piece, self.body, self.later, self.removed_dots) = Default::default();
         }
     }
 
@@ -75,8 +78,12 @@ impl Tail {
         let kept = self.body.take().zip(last);
         let needs = Needs::new(feed, run, replica.catalog().seen(), &self.request)?;
         let budget_bytes = Request::PIECE_BYTES as usize;
-        let (removed_dots, None) = needs.removed_dots(budget_bytes) else { return None };
-        let mut writer = Writer::new(removed_dots);
+        let died_at = feed.removed_dots.last_tick();
+        if self.removed_dots.as_ref().is_none_or(|(tick, _)| *tick != died_at) {
+            let (removed_dots, None) = needs.removed_dots(budget_bytes) else { return None };
+            self.removed_dots = Some((died_at, removed_dots));
+        }
+        let mut writer = Writer::new(self.removed_dots.clone()?.1);
         let room_bytes = budget_bytes.saturating_sub(writer.bytes());
 
         let body = kept.and_then(|(body, last)| {

@@ -36,17 +36,15 @@ impl Ledgers {
         PendingLog::load(id, disk).map(|batch| batch.edits)
     }
 
-    /// The stamps whose writes its book will count of `batch`, if it may have counted others under the rest.
-    pub fn partly_admitted(&self, batch: &Batch, updates: &Updates) -> Option<Runs> {
-        let (id, book) = (batch.id, self.books.get(&batch.id.ledger)?);
+    /// The stamps whose writes its book will count of a batch, if it has counted the rest already.
+    pub fn partly_admitted(&self, id: BatchId) -> Option<Runs> {
+        let book = self.books.get(&id.ledger)?;
         let all = Runs::from(id.run());
         let mut admitted = book.lacking(id.writer, &all);
         if let Some(held) = self.pending.get(id) {
             admitted = admitted.with(&held.admitted);
         }
-        // A retry goes on from the mark, whose hash then vouches for its start.
-        let is_retry = admitted.contains(id.last) && !book.contradicts(batch, updates);
-        (admitted != all && !is_retry).then_some(admitted)
+        (admitted != all).then_some(admitted)
     }
 
     pub fn load_waiting(id: BatchId, disk: &mut dyn Storage) -> Option<(Batch, Updates)> {

@@ -7,13 +7,33 @@ use std::collections::VecDeque;
 
 use crate::{
     EdgeId, LedgerId, Millis,
-    edge::{ledger::Ledgers, links::Links},
+    batch::BatchId,
+    edge::{ledger::Ledgers, links::Links, tuning::AGE_MAX_MS},
 };
 
 /// Ages beyond this many rounds are all alike.
 const ROUNDS_KEPT: usize = 8;
 /// A batch is dated to within this. Each current read pays for the rounding out of its five seconds.
 const GRAIN_MS: Millis = 50;
+/// A slow edge's hello names the unconfirmed batches that are this old.
+const NAMED_AGE_MS: Millis = 300;
+/// And at most so many, which is about 12 KB. Slow mates must read them too.
+const NAMED_MAX: usize = 256;
+
+/// The batches that a keeper has not confirmed.
+#[derive(Default)]
+pub(in crate::edge) struct Owed {
+    /// This edge has had none of them for longer.
+    pub age_ms: Millis,
+    /// The oldest.
+    pub named: Vec<BatchId>,
+    /// The same as `age_ms` for the rest, if any are named.
+    pub unnamed_age_ms: Millis,
+}
+
+impl Owed {
+    pub const UNDATED: Self = Self { age_ms: Millis::MAX, named: Vec::new(), unnamed_age_ms: 0 };
+}
 
 /// When the latest batches came.
 #[derive(Default)]
@@ -47,34 +67,55 @@ impl Ledgers {
     /// one without it. It is 0 if there is none.
     pub fn backlog_age_ms(&self, mate: EdgeId, links: &Links, now: Millis) -> Millis {
         let shared = self.books.values().filter(|book| book.mates.contains(&mate));
-        let oldest = shared.filter_map(|book| self.oldest_lacked(book.id, mate, links)).min();
+        let oldest = shared.flat_map(|book| self.lacked(book.id, mate, links)).map(|it| it.0).min();
         let is_left_out = self.has_folded_without(mate);
         let had_come = |&&(_, arrivals): &&_| is_left_out || oldest.is_some_and(|it| it < arrivals);
         self.arrivals.rounds.iter().find(had_come).map_or(0, |&(at, _)| now - at)
     }
 
-    /// For at most how long, with the batches that it carries for the ledgers of `keeper`.
-    pub fn backlog_age_max_ms(&self, keeper: EdgeId, links: &Links, now: Millis) -> Millis {
+    /// The same as an upper bound, and with the batches that it carries for the ledgers of `keeper`.
+    pub fn owed_to(&self, keeper: EdgeId, links: &Links, now: Millis) -> Owed {
         if self.has_folded_without(keeper) || !links.is_heard(keeper, now) {
-            return Millis::MAX;
+            return Owed::UNDATED;
         }
         let ledgers = self.layout.ledgers_of(keeper);
-        ledgers.filter_map(|it| self.oldest_lacked(it, keeper, links)).min().map_or(0, |oldest| {
-            let before = self.arrivals.turns.iter().rfind(|&&(_, arrivals)| arrivals <= oldest);
+        let mut lacked = Vec::from_iter(ledgers.flat_map(|it| self.lacked(it, keeper, links)));
+        if lacked.len() > NAMED_MAX {
+            lacked.select_nth_unstable(NAMED_MAX);
+            lacked.truncate(NAMED_MAX + 1);
+        }
+        lacked.sort_unstable();
+        let age_ms = |&(arrival, _): &(u64, BatchId)| {
+            let before = self.arrivals.turns.iter().rfind(|&&(_, arrivals)| arrivals <= arrival);
             before.map_or(Millis::MAX, |&(at, _)| now - at)
-        })
+        };
+        let count = lacked.partition_point(|it| age_ms(it) >= NAMED_AGE_MS).min(NAMED_MAX);
+        // Names are of no use if the rest are too old as well. Nor if the link is the slow one, which they would fill.
+        let rest_ms = lacked.get(count).map_or(0, age_ms);
+        let count = if rest_ms < AGE_MAX_MS && links.is_slow() { count } else { 0 };
+        Owed {
+            age_ms: lacked.first().map_or(0, age_ms),
+            named: lacked[..count].iter().map(|it| it.1).collect(),
+            unnamed_age_ms: if count > 0 { rest_ms } else { 0 },
+        }
     }
 
     fn has_folded_without(&self, mate: EdgeId) -> bool {
         self.books.values().any(|book| book.mates.contains(&mate) && book.behind().contains(&mate))
     }
 
-    /// The arrival of the oldest batch that `keeper` has not confirmed. A carrier owes it to only one keeper.
-    fn oldest_lacked(&self, ledger: LedgerId, keeper: EdgeId, links: &Links) -> Option<u64> {
+    /// The batches that `keeper` has not confirmed, each after its arrival. A carrier owes one to only one keeper.
+    fn lacked(
+        &self,
+        ledger: LedgerId,
+        keeper: EdgeId,
+        links: &Links,
+    ) -> impl Iterator<Item = (u64, BatchId)> {
         let is_carried = !self.keeps(ledger);
-        let will_do = |holder| holder == keeper || is_carried && self.is_keeper(holder, ledger);
+        let will_do =
+            move |holder| holder == keeper || is_carried && self.is_keeper(holder, ledger);
         let held = self.pending.held(ledger);
-        let lacked = held.filter(|&(id, _)| !links.confirmations.holders(id).any(will_do));
-        lacked.map(|(_, it)| it.arrival).min()
+        let lacked = held.filter(move |&(id, _)| !links.confirmations.holders(id).any(will_do));
+        lacked.map(|(id, it)| (it.arrival, id))
     }
 }

@@ -120,7 +120,7 @@ impl Ledgers {
         let Some(batch) = PendingLog::load(id, io.disk) else { return false };
         io.note("batches_sent_to_stand_in");
         // All edges rank them alike, so a ledger's batches meet at one.
-        edges.sort_by_key(|edge| mix(id.ledger.0.into(), edge.0.into()));
+        edges.sort_by_key(|&it| (io.links.is_straggler(it), mix(id.ledger.0.into(), it.0.into())));
         let offer = Offered::Batch(batch);
         let stand_in = edges[tries % edges.len()];
         self.offers.entry(stand_in).or_default().push(offer);

@@ -167,6 +167,14 @@ impl Ledgers {
         Some(Holding { in_doubt, totals, ..self.holding(from, id, forked, tree, io) })
     }
 
+    /// Whether a batch, or its effect, is on this disk.
+    pub fn has(&self, id: BatchId) -> bool {
+        let is_counted =
+            || self.standing(id, false).is_some_and(|it| it.applied.run().covers(id.run()));
+        // A clone may have sent another body under the stamps of a device's batch.
+        self.holds(id) || if id.digest.is_some() { self.has_folded(id) } else { is_counted() }
+    }
+
     /// The answer to the question `from` an edge whether this one has a batch.
     pub(super) fn holding(
         &self,
@@ -178,9 +186,7 @@ impl Ledgers {
     ) -> Holding {
         let standing = self.standing(id, forked);
         let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
-        // A clone may have sent another body under the stamps of a device's batch.
-        let is_folded = self.has_folded(id);
-        let on_disk = self.holds(id) || if id.digest.is_some() { is_folded } else { is_counted };
+        let (is_folded, on_disk) = (self.has_folded(id), self.has(id));
         // The export needs the body, so whoever has only named the batch must send it before letting go.
         let is_unspooled = (self.books.get(&id.ledger))
             .is_some_and(|it| !it.unspooled(id, &tree.cells, io.disk).is_empty());

@@ -85,6 +85,16 @@ fn is_answering(mate: EdgeId, io: &Io) -> bool {
     io.links.is_alive(mate, io.now)
         && !io.links.is_suspect(mate, io.now)
         && !io.links.is_clogged(mate, io.now)
+        && !io.links.outpaces(mate)
+}
+
+/// Whether this edge only lags behind `mates`, of which a prompt one has the batch, and so finds its third disk.
+/// A straggler learns late of each copy, and would send nearly every batch to a stand-in.
+fn is_straggling_among(mates: &[EdgeId], holders: &[EdgeId], io: &Io) -> bool {
+    io.links.straggling.is_on()
+        && mates.len() >= COPIES
+        && mates.iter().all(|&it| io.links.is_alive(it, io.now))
+        && mates.iter().any(|&it| holders.contains(&it) && !io.links.is_straggler(it))
 }
 
 /// What a bare book has against a message with totals, if anything.
@@ -455,6 +465,9 @@ impl Ledgers {
             }
             let holders = Vec::from_iter(io.links.confirmations.holders(id));
             let mates = self.mates_for(id);
+            if is_straggling_among(mates, &holders, io) {
+                continue;
+            }
             let expected =
                 mates.iter().filter(|&&it| !holders.contains(&it) && is_answering(it, io));
             let is_left_to_mates =

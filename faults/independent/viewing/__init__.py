@@ -1,0 +1,1 @@
+"""Compound tallies, views that are not monotone, and large writes, under faults."""
