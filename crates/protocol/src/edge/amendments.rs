@@ -10,6 +10,7 @@ use driftwood_flow::App;
 
 use super::{
     Edge, Io, Millis, State, assumed_file,
+    currency::Merger,
     handover::Recipients,
     links::Neighbours,
     message::{Envelope, Message, SentCharter, Topic},
@@ -500,16 +501,23 @@ impl Edge {
                     self.catch_up.note_reachable();
                 }
                 let (amendments, digest) = (&mut self.state.amendments, hello.charter_digest);
-                let is_behind =
-                    !self.clocks.doubts(from, digest) && amendments.on_digest(from, digest, io);
-                if !is_behind
-                    && ![amendments.foreign, amendments.unreadable].contains(&Some(digest))
-                {
-                    self.currency.note_hello(from, hello);
-                }
+                let is_doubted = self.clocks.doubts(from, digest);
+                let is_behind = !is_doubted && amendments.on_digest(from, digest, io);
+                let is_refused =
+                    [amendments.foreign, amendments.unreadable].contains(&Some(digest));
+                let merger = match is_behind {
+                    _ if is_refused => Merger::Refused,
+                    _ if is_doubted => Merger::Doubted,
+                    true => Merger::Theirs,
+                    false => Merger::Ours,
+                };
+                self.currency.note_hello_of_other_era(from, hello, merger);
                 is_behind
             }
-            _ => io.links.may_tell_era(from, now),
+            _ => {
+                self.currency.note_message(from);
+                io.links.may_tell_era(from, now)
+            }
         };
         if should_hear_us {
             self.say_hello(from, false, now);

@@ -167,6 +167,7 @@ impl Edge {
         if is_retired && !self.screen(from, &message) {
             return Ok(());
         }
+        self.links.note_understood(from, now);
         match &message {
             Message::Hello(hello) => self.weigh_hello(from, hello, now),
             _ => self.currency.note_message(from),

@@ -229,10 +229,14 @@ pub(super) struct Hello {
     pub calm: u8,
     /// For how long the sender has had some batch of a ledger that both keep, which the receiver lacks.
     pub backlog_age_ms: u64,
-    /// The sender [lacks old writes](super::lag), so others should report its totals.
+    /// The sender [lacks old writes](super::lag) or its ledger's book, so others should report its totals.
     pub is_backlogged: bool,
     /// The sender is a [straggler](super::links::Straggling).
     pub is_straggling: bool,
+    /// The sender is not current.
+    pub is_stale: bool,
+    /// The sender has not refused the receiver's charter. So if it is in an earlier era, it is only late.
+    pub takes_your_charter: bool,
     pub lead: Option<Lead>,
     pub date_votes: Vec<super::days::DateVotes>,
 }

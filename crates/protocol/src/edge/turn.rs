@@ -114,6 +114,7 @@ impl Edge {
     /// Greets its neighbours, and acts on what it knows of its own place in the cluster.
     fn keep_membership(&mut self, &mut Turn { now, ref mut disk, is_new_round }: &mut Turn) {
         self.state.ledgers.date_arrivals(is_new_round, now);
+        self.state.ledgers.review_undelivered(is_new_round, &self.links, now);
         if is_new_round {
             let delay_ms = self.lag.note_round();
             let mates_age_ms = self.mates_age_ms(now);
@@ -300,14 +301,12 @@ impl Edge {
     /// Reports its totals once a round or a wave, and notes how old those of others are.
     fn gossip(&mut self, turn: &mut Turn) {
         let Turn { now, is_new_round, .. } = *turn;
-        let (unproven_since, excuses_no_mate) =
-            (self.unproven_since(now), self.excuses_no_mate(now));
+        self.lag.poll(self.state.edits.seen(), &self.links, now);
+        let (vouches_until, excuses_no_mate) = (self.vouches_until(now), self.excuses_no_mate(now));
         let io = &mut turn.io(&mut self.links, &mut self.counts);
-        let State { ledgers, tree, edits, .. } = &mut self.state;
+        let State { ledgers, tree, .. } = &mut self.state;
         self.reports.poll(tree, now);
-        self.lag.poll(edits.seen(), io.links, now);
-        let late_since = self.lag.late_since(now).into_iter().chain(unproven_since).min();
-        self.reports.ages.poll(late_since, excuses_no_mate, &self.neighbours);
+        self.reports.ages.poll(vouches_until, excuses_no_mate, &self.neighbours);
         if is_new_round {
             ledgers.send_summaries(&self.neighbours, tree, io);
             if !self.identity.catching_up && ledgers.are_all_publishing() {
@@ -332,7 +331,7 @@ impl Edge {
         let has_just_lapsed = self.currency.has_just_lapsed(staleness, now);
         // Otherwise a new round would end that wait.
         if turn.is_new_round && !has_just_lapsed {
-            clients.allow_more_retries();
+            clients.allow_more_retries(self.currency.may_others_do_better(&self.links, now), now);
         }
         let expects_evidence = is_starting || has_just_lapsed && !clients.allows_retries();
         let hears_no_member = self.opened_at + SILENCE_MS <= now

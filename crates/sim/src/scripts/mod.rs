@@ -45,6 +45,7 @@ mod twins;
 mod uncovered;
 mod uneven_splits;
 mod waits;
+mod watermarks;
 mod waves;
 mod whole;
 
@@ -207,8 +208,11 @@ fn a_restored_cluster_counts_what_phones_still_hold_once() {
 
 /// Whether a message between edges is of the `kind` that the wire's schema names so.
 fn is_of_kind(message: &Bytes, kind: &str) -> bool {
-    let envelope = <driftwood_wire::edge::Envelope as prost::Message>::decode(&message[1..]);
-    format!("{envelope:?}").contains(&format!("message: Some({kind}("))
+    in_words(message).contains(&format!("message: Some({kind}("))
+}
+
+fn in_words(message: &Bytes) -> String {
+    format!("{:?}", <driftwood_wire::edge::Envelope as prost::Message>::decode(&message[1..]))
 }
 
 /// A cluster that has settled, whose phones all have ledger 0 as their home.

@@ -34,7 +34,12 @@ pub(super) use unjudged::{Unjudged, unjudged_batches};
 pub(super) use write::lacks_file;
 use write::{Commit, OpenWrite};
 
-use super::{Io, State, catch_up::CatchUp, identity::Identity, tuning::REQUEST_MS};
+use super::{
+    Io, State,
+    catch_up::CatchUp,
+    identity::Identity,
+    tuning::{REQUEST_MS, ROUND_MS},
+};
 use crate::{
     Caller, EdgeId, Millis, OpenError, Output, Refusal, Request, RequestId, Response, Storage,
     batch::BatchId,
@@ -50,6 +55,9 @@ const REPLIES_BYTES_MAX: usize = 32 << 20;
 /// the rest to make do. So whatever the size and the load, retries add at most five syncs a second to an edge's work.
 const RETRIES_PER_ROUND: usize = 4;
 const RETRIES_MAX: usize = 20;
+/// While most other edges are stale too, it lets one device in so many rounds try again. That is enough for a
+/// few devices to wait out a fault. A crowd that did so would keep the cluster late.
+const ROUNDS_PER_VAIN_RETRY: Millis = 5;
 
 /// How the edge stands with the others.
 #[derive(Clone, Copy)]
@@ -184,8 +192,12 @@ impl Clients {
     }
 
     /// Once a round.
-    pub fn allow_more_retries(&mut self) {
-        self.retries = RETRIES_MAX.min(self.retries + RETRIES_PER_ROUND);
+    pub fn allow_more_retries(&mut self, may_others_do_better: bool, now: Millis) {
+        let more = match may_others_do_better {
+            true => RETRIES_PER_ROUND,
+            false => (now / ROUND_MS).is_multiple_of(ROUNDS_PER_VAIN_RETRY).into(),
+        };
+        self.retries = RETRIES_MAX.min(self.retries + more);
     }
 
     /// Whether the next device with a stale list may try elsewhere.

@@ -51,6 +51,7 @@ pub(super) use replication::exchange::{Holding, Offered};
 use replication::merging::Merging;
 use replication::receipts::Receipts;
 use replication::retry_queue::{RetryKind, RetryQueue};
+use replication::undelivered::Undelivered;
 use state::{Event, Keeper, Pact, Past, Pledge};
 use visibility::barrier::Barrier;
 use visibility::withheld::Withheld;
@@ -115,6 +116,7 @@ pub(super) struct Ledgers {
     /// For each peer, the first and last batch of the page in its last answer.
     paged: BTreeMap<EdgeId, RangeInclusive<BatchId>>,
     arrivals: Arrivals,
+    undelivered: Undelivered,
     /// How many batches had come when the present SQL files did. Zero once all of those have left.
     arrivals_before_files: u64,
     /// Devices' batches with rows, of which it has just counted twins under these stamps.
@@ -346,6 +348,7 @@ impl Ledgers {
     }
 
     fn carry(&mut self, id: BatchId, at: Millis, io: &Io) {
+        self.note_carried(id, io);
         if let Some(keeper) = self.keepers_to_try(id.ledger, io).first() {
             self.ask_keeper(id, *keeper, RetryKind::Ask, at);
         }

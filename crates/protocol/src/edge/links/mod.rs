@@ -11,7 +11,10 @@ mod straggling;
 mod ties;
 mod window;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use confirmations::Confirmations;
@@ -94,6 +97,8 @@ struct Peer {
     /// What is left of [`HEALING_MS`] since the link came alive. It passes half as fast at a slow edge.
     healing_ms: Millis,
     fresh_until: Millis,
+    /// From when until when it is known to take what it is sent, with hellos or without.
+    answering: Range<Millis>,
     needs_us_until: Millis,
     suspect_until: Millis,
     /// The era that it was last told of in answer to a message of another, and until when that will do.
@@ -307,6 +312,18 @@ impl Links {
             peer.fresh_until = now + 2 * ROUND_MS;
         }
         hello.hears_you && !was_alive
+    }
+
+    /// Notes a message that this edge has understood.
+    pub fn note_understood(&mut self, from: EdgeId, now: Millis) {
+        let Peer { answering, window, .. } = self.peers.entry(from).or_default();
+        let since = if now < answering.end { answering.start } else { now };
+        *answering = since..window.acknowledged_at() + SILENCE_MS + self.patience_ms;
+    }
+
+    /// Since when `edge` has answered without a silence, if it still does.
+    pub fn answering_since(&self, edge: EdgeId, now: Millis) -> Option<Millis> {
+        self.peers.get(&edge).filter(|it| now < it.answering.end).map(|it| it.answering.start)
     }
 
     pub fn session(&self, edge: EdgeId) -> Session {

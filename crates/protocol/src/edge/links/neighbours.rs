@@ -206,12 +206,13 @@ impl Neighbours {
         }
     }
 
-    /// Once a round: links to [spares](Sibling::spares) where the contact straggles.
+    /// Once a round: links to [spares](Sibling::spares) where the contact straggles, or lacks writes.
     pub fn seek_prompt_contacts(&mut self, links: &Links, now: Millis) {
         let may_seek = !links.straggling.is_on()
             && !self.members.iter().any(|&it| self.is_healing(it, links, now));
         for Sibling { contact, seeking_rounds, .. } in &mut self.siblings {
-            let seeks = may_seek && contact.is_some_and(|it| links.is_straggler(it));
+            let seeks = may_seek
+                && contact.is_some_and(|it| links.is_straggler(it) || !links.is_serving(it, now));
             *seeking_rounds = if seeks { *seeking_rounds + 1 } else { 0 };
         }
     }

@@ -20,8 +20,8 @@ use super::{Node, Report, Shape};
 use crate::{
     EdgeId, Millis,
     edge::{
+        currency::is_recent,
         links::{Neighbours, Sibling},
-        tuning::AGE_MAX_MS,
     },
 };
 
@@ -29,8 +29,8 @@ use crate::{
 pub(in crate::edge) struct Ages {
     siblings: BTreeMap<Node, Subtree>,
     round_at: Millis,
-    /// Since when this edge may have lacked what its own peers have.
-    late_since: Option<Millis>,
+    /// The oldest of this edge's own [watermarks](crate::edge::currency).
+    vouches_until: Option<Millis>,
     excuses_no_mate: bool,
 }
 
@@ -102,11 +102,11 @@ impl Ages {
     /// Must come in each turn.
     pub fn poll(
         &mut self,
-        late_since: Option<Millis>,
+        vouches_until: Option<Millis>,
         excuses_no_mate: bool,
         neighbours: &Neighbours,
     ) {
-        (self.late_since, self.excuses_no_mate) = (late_since, excuses_no_mate);
+        (self.vouches_until, self.excuses_no_mate) = (vouches_until, excuses_no_mate);
         for sibling in &neighbours.siblings {
             let subtree = self.siblings.entry(sibling.node).or_default();
             if std::mem::replace(&mut subtree.contact, sibling.contact) != sibling.contact {
@@ -127,14 +127,15 @@ impl Ages {
             return Millis::MAX;
         }
         let heard = self.under(node, shape).map(|it| it.as_of);
-        let oldest = heard.chain(self.late_since.map(Some)).fold(Some(self.round_at), Option::min);
+        let oldest =
+            heard.chain(self.vouches_until.map(Some)).fold(Some(self.round_at), Option::min);
         oldest.map_or(Millis::MAX, |at| now.saturating_sub(at))
     }
 
     /// As of when a node's totals would be, if the reports in hand were merged and all counts shown.
     pub fn as_of_once_merged(&self, node: Node, shape: &Shape, now: Millis) -> Option<Millis> {
         let heard = self.under(node, shape).map(|it| it.once_merged(now));
-        heard.chain(self.late_since.map(Some)).fold(Some(now), Option::min)
+        heard.chain(self.vouches_until.map(Some)).fold(Some(now), Option::min)
     }
 
     /// Whether that age holds for every keeper under the node.
@@ -155,12 +156,12 @@ impl Ages {
     /// Whether some total is too old, and none would be with the reports that have come since the last merge.
     pub fn needs_merge(&self, now: Millis) -> bool {
         self.too_old(now).is_some()
-            && self.siblings.values().all(|it| !is_old(it.once_merged(now), now))
+            && self.siblings.values().all(|it| is_recent(it.once_merged(now), now))
     }
 
     /// A sibling whose totals may be too old for a current list, with its contact, and as of when they are.
     pub fn too_old(&self, now: Millis) -> Option<(Node, Option<EdgeId>, Option<Millis>)> {
-        let (&node, subtree) = self.siblings.iter().find(|(_, it)| is_old(it.as_of, now))?;
+        let (&node, subtree) = self.siblings.iter().find(|(_, it)| !is_recent(it.as_of, now))?;
         Some((node, subtree.contact, subtree.as_of))
     }
 }
@@ -176,8 +177,4 @@ impl Subtree {
         };
         with_excuses.max(self.complete)
     }
-}
-
-fn is_old(as_of: Option<Millis>, now: Millis) -> bool {
-    as_of.is_none_or(|at| at + AGE_MAX_MS < now)
 }

@@ -28,8 +28,9 @@ fields!(Hello => proto::Hello {
     needs_you, hears_you, counts_on_you, charter_digest, edits_digest, totals_digest, watches,
     roll_call: needed, progress: needed, is_caught_up, gathered_digest, silent, more_silent, calm,
     backlog_age_ms, is_backlogged, date_votes, unreached, lead, lacks_rules, is_straggling,
+    is_stale, takes_your_charter,
 });
-fields!(Lead => proto::Lead { heard_ago_ms, edits, updates_ms, batches, unnamed_ms });
+fields!(Lead => proto::Lead { heard_ago_ms, edits, updates_ms, batches, unnamed_ms, carried_ms });
 fields!(Progress => proto::Progress { edits, totals: defaulted, date });
 fields!(CallStage => proto::CallStage { epoch, called, completed, depth, promotions });
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    LedgerId, OpenError, Run, Storage, Update, WriterId,
+    EdgeId, LedgerId, OpenError, Run, Storage, Update, WriterId,
     batch::BatchId,
     edge::{
         Io,
@@ -122,7 +122,19 @@ impl Ledgers {
 
     /// Whether some book's counts are hidden until a mate brings its past.
     pub fn awaits_a_past(&self) -> bool {
-        self.books.values().any(Book::awaits_its_past)
+        self.books.values().any(|it| it.awaits_its_past() || it.past() == Past::Inherited)
+    }
+
+    /// The mates that a book has yet to cover, or that may publish while it does not.
+    pub fn uncovered_mates(
+        &self,
+        is_caught_up: impl Fn(EdgeId) -> bool + Copy,
+    ) -> impl Iterator<Item = EdgeId> {
+        self.books.values().flat_map(move |book| {
+            book.mates.iter().copied().filter(move |&mate| {
+                book.awaited().contains(&mate) || !book.is_publishing() && is_caught_up(mate)
+            })
+        })
     }
 
     /// What the updates that this edge holds of `writers` come to in each cell. `None` if they are too many to read.

@@ -56,6 +56,8 @@ pub(in crate::edge) struct Holding {
     pub(in crate::edge::ledger) is_destroyed: bool,
     /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
     pub(in crate::edge::ledger) is_unpublished: bool,
+    /// From a keeper that can pass the batch on to no mate.
+    pub(in crate::edge::ledger) is_stranded: bool,
     /// For an inquiry: the updates that a sealed ledger has in doubt.
     pub(in crate::edge::ledger) in_doubt: Runs,
     /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
@@ -214,6 +216,7 @@ impl Ledgers {
             admissions: self.admissions(from, id, is_evidence),
             is_destroyed,
             is_unpublished,
+            is_stranded: is_carrier && self.is_stranded(id, io),
             in_doubt: Runs::default(),
             totals: None,
         }
@@ -306,6 +309,11 @@ impl Ledgers {
             self.ask_keeper(id, next, RetryKind::Ask, io.now);
         } else if is_first_copy && let Some(partner) = others.next() {
             self.ask_keeper(id, partner, RetryKind::Ask, io.now + SETTLE_MS);
+        } else if holding.is_stranded
+            && let Some(next) = self.way_around(id, io)
+        {
+            io.note("batches_sent_around_a_keeper");
+            self.ask_keeper(id, next, RetryKind::Ask, io.now);
         } else if !folded.covers(id.run()) && !holding.is_copied {
             if let Some((retry, pause_ms)) = self.next_retry(id, on_disk) {
                 self.ask_keeper(id, keeper, retry, io.now + 2 * pause_ms);

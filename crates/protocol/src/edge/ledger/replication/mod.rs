@@ -9,3 +9,4 @@ pub(super) mod merging;
 mod paging;
 pub(super) mod receipts;
 pub(super) mod retry_queue;
+pub(super) mod undelivered;

@@ -279,6 +279,9 @@ impl Ledgers {
     /// `peer` has said that a batch is on its disk.
     pub(in crate::edge::ledger) fn note_holder(&mut self, peer: EdgeId, id: BatchId, io: &mut Io) {
         io.links.confirmations.note(peer, Written::Batch(id));
+        if self.is_keeper(peer, id.ledger) {
+            self.undelivered.remove(id);
+        }
         let Some(place) = self.barrier.places.get(&id).filter(|_| self.is_durable(id, io.links))
         else {
             return;
