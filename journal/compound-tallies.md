@@ -1,5 +1,7 @@
 # Compound tallies
 
+**Taken out again.** `2645536c` has the code, its tests and `faults/independent/views`. It is a feature, and a row's values could show apart, even in a current read.
+
 An ad network's file wanted several counters in one tally, money with decimals, and a count of distinct people. Lasp has a single-assignment variable.
 All four had been put off, because each seemed to need a new form of write in every SDK, and in the export. That guess was wrong.
 

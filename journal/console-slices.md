@@ -19,6 +19,8 @@ A row's boxes share its height, which keeps wires out of them. The graph opens a
 
 ## Slices
 
+**Taken out again,** as a feature. `2645536c` has the code and its tests.
+
 The fields come from `sliced_by`, and the page sends `claims`, which the API already took from operators alone. So the page gains no right. A slice is chosen on Enter and not at each key, since the edge opens each slice that is asked for.
 
 ## Found on the way

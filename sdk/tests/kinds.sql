@@ -10,6 +10,3 @@ GRANT SELECT ON tags, online, best TO operator;
 CREATE TABLE notes (id BIGINT PRIMARY KEY, author TEXT NOT NULL DEFAULT auth.uid(), note TEXT, stars BIGINT)
     WITH (writers = 'devices');
 GRANT ALL ON notes TO phone, operator;
-CREATE TABLE stats (id BIGINT PRIMARY KEY, clicks COUNTER, spent COUNTER(18,6));
-CREATE TABLE reach (id BIGINT PRIMARY KEY, people APPROX_DISTINCT);
-GRANT SELECT, INSERT ON stats, reach TO phone;

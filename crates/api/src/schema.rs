@@ -1,8 +1,6 @@
 //! The application, as a caller sees it.
 
-use driftwood_flow::{
-    App, Column, Compound, Definition, Merge, Relation, RelationId, TallyKind, Type,
-};
+use driftwood_flow::{App, Column, Definition, Merge, Relation, RelationId, TallyKind, Type};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -55,9 +53,6 @@ pub struct RelationSchema {
     /// For people: what its kind does not tell, such as that devices write it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remark: Option<String>,
-    /// If it is a compound tally, which reads as a view: the columns that its `insert` takes.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub insert_columns: Vec<ColumnSchema>,
 }
 
 /// What a relation is, and so which operations it takes.
@@ -80,7 +75,7 @@ pub enum RelationKind {
     Max,
     /// Takes `offer`.
     Min,
-    /// Derived. It takes nothing, unless it has `insert_columns`.
+    /// Derived: takes nothing.
     View,
 }
 
@@ -165,8 +160,6 @@ impl Schema {
     /// What `role` may know of `app`.
     pub fn new(app: &App, role: &str) -> Self {
         let relations = app.relations().map(|(id, _)| RelationSchema::new(app, id, role));
-        let unread = app.compounds().iter().filter(|it| it.view.is_none());
-        let relations = relations.chain(unread.map(|it| RelationSchema::of_unread(app, it, role)));
         Self {
             fingerprint: format!("{:016x}", app.fingerprint()),
             relations: relations.filter(|r| r.readable || r.writable).collect(),
@@ -178,7 +171,7 @@ impl RelationSchema {
     /// A relation of `app`, and what `role` may do with it.
     pub fn new(app: &App, id: RelationId, role: &str) -> Self {
         let relation = &app[id];
-        let schema = Self {
+        Self {
             name: relation.name.clone(),
             kind: RelationKind::of(relation),
             columns: relation.columns.iter().map(ColumnSchema::of).collect(),
@@ -187,38 +180,6 @@ impl RelationSchema {
             writable: app.may_write(role, id).is_some(),
             sliced_by: app.claims_read(id).iter().map(ToString::to_string).collect(),
             remark: remark(app, id),
-            insert_columns: Vec::new(),
-        };
-        match app.compound(&relation.name).map(|it| Self::of_unread(app, it, role)) {
-            Some(Self { writable, remark, insert_columns, .. }) => {
-                Self { writable, remark, insert_columns, ..schema }
-            }
-            None => schema,
-        }
-    }
-
-    /// A compound, as it is if it has no view.
-    fn of_unread(app: &App, Compound { row, parts, .. }: &Compound, role: &str) -> Self {
-        let columns = Vec::from_iter(row.columns.iter().map(ColumnSchema::of));
-        Self {
-            name: row.name.clone(),
-            kind: RelationKind::View,
-            insert_columns: columns.clone(),
-            columns,
-            key_len: row.key_len,
-            readable: false,
-            writable: parts.iter().any(|it| app.may_write(role, it.tally).is_some()),
-            sliced_by: Vec::new(),
-            remark: Some("a compound tally, which takes inserts".into()),
-        }
-    }
-
-    /// The same, with the columns in which it is written.
-    #[must_use]
-    pub fn as_written(self) -> Self {
-        match self.insert_columns.is_empty() {
-            true => self,
-            false => Self { columns: self.insert_columns.clone(), ..self },
         }
     }
 }

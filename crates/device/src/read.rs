@@ -27,16 +27,7 @@ impl Answer {
 
 /// The variable or view `name`.
 pub fn relation<S>(app: &App, name: &str) -> Result<RelationId, Error<S>> {
-    app.compound(name).map_or(Ok(()), |it| DeviceError::unless_live(&it.row))?;
     app.find(name).ok_or_else(|| Error::UnknownName(name.into()))
-}
-
-/// The same, for any write but the insert of a row.
-pub fn variable<S>(app: &App, name: &str) -> Result<RelationId, Error<S>> {
-    match app.compound(name) {
-        Some(compound) => Err(DeviceError::from(compound.misuse()).into()),
-        None => relation(app, name),
-    }
 }
 
 /// All the rows of `name`, for a read of those that start with `key`.
@@ -73,14 +64,7 @@ pub fn select<S>(
 /// A copy of the rows that `query` reads, all of which the device must hold.
 pub fn gather<S>(core: &Core, query: &Query) -> Result<Gathered, Error<S>> {
     let holder = core.holder();
-    query.gather(holder.calendar(), |id, prefix| {
-        let compound = holder.app().compound_of(id).filter(|_| holder.read(id).is_none());
-        // A left join of a compound looks up its parts, all of which come with its view.
-        match compound.zip(holder.known(id)) {
-            Some((compound, rows)) => held(core, &compound.row.name, prefix).map(|_| rows),
-            None => held(core, &holder.app()[id].name, prefix),
-        }
-    })
+    query.gather(holder.calendar(), |id, prefix| held(core, &holder.app()[id].name, prefix))
 }
 
 /// The tally `name`, if the value of its `key` may be read.

@@ -15,7 +15,6 @@ pub type Columns = Vec<(String, Value)>;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Operation {
     /// Puts a row in a table, in place of any with its key. A column that is left out takes its default.
-    /// A [compound tally](driftwood_flow::Compound) merges the values that are given.
     Insert(String, Columns),
     /// Changes some columns of the row with this key, which the device must hold.
     Update(String, Key, Columns),
@@ -60,7 +59,6 @@ fn owned<'a>(columns: impl IntoIterator<Item = (&'a str, Value)>) -> Columns {
 pub struct Call {
     tallies: Vec<(RelationId, Key, TallyOp)>,
     edits: Vec<Edit>,
-    inserted: Vec<Row>,
     clock_ms: u64,
 }
 
@@ -73,27 +71,21 @@ impl Call {
     ) -> Result<Self, Error<S>> {
         let clock_ms = (generator.now_us / 1000).try_into().unwrap_or(0);
         let mut call = Self { clock_ms, ..Self::default() };
-        let table = |name: &str| match read::variable(app, name)? {
+        let table = |name: &str| match read::relation(app, name)? {
             id if app[id].is_device_table() => Ok::<_, Error<S>>(id),
             _ => Err(DeviceError::NotForDevices(name.into()).into()),
         };
         for operation in operations {
             match operation {
                 Operation::Tally(name, key, op) => {
-                    call.tallies.push((read::variable(app, &name)?, key, op))
+                    call.tallies.push((read::relation(app, &name)?, key, op))
                 }
                 Operation::Insert(name, given) => {
-                    let row = if let Some(compound) = app.compound(&name) {
-                        let row = whole_row(&compound.row, given, generator)?;
-                        call.tallies.extend(compound.writes(&row).map_err(DeviceError::from)?);
-                        row
-                    } else {
-                        let table = table(&name)?;
-                        let row = whole_row(&app[table], given, generator)?;
-                        call.edits.push(Edit::Insert { table, row: row.clone() });
-                        row
-                    };
-                    call.inserted.push(row);
+                    let table = table(&name)?;
+                    let defaults = app[table].columns.iter().map(|it| generator.default_of(it));
+                    let mut row = Vec::from_iter(defaults);
+                    places(&app[table], given)?.into_iter().for_each(|(at, it)| row[at] = it);
+                    call.edits.push(Edit::Insert { table, row: Row::new(row) });
                 }
                 Operation::Update(name, key, given) => {
                     let table = table(&name)?;
@@ -113,19 +105,16 @@ impl Call {
 
     /// The rows that it inserts, whole, in order.
     pub fn inserted_rows(&self) -> impl Iterator<Item = &Row> {
-        self.inserted.iter()
+        self.edits.iter().filter_map(|edit| match edit {
+            Edit::Insert { row, .. } => Some(row),
+            _ => None,
+        })
     }
 
     /// Saves all of it, or none.
     pub fn save(&self, core: &mut Core, disk: &mut dyn Storage) -> Result<WriteId, DeviceError> {
         core.write_with_rows(disk, self.tallies.iter().cloned(), &self.edits, self.clock_ms)
     }
-}
-
-fn whole_row<S>(table: &Relation, given: Columns, generator: &Generator) -> Result<Row, Error<S>> {
-    let mut row = Vec::from_iter(table.columns.iter().map(|it| generator.default_of(it)));
-    places(table, given)?.into_iter().for_each(|(at, it)| row[at] = it);
-    Ok(Row::new(row))
 }
 
 fn places<S>(table: &Relation, columns: Columns) -> Result<Vec<(usize, Value)>, Error<S>> {

@@ -154,9 +154,6 @@ impl Device {
     pub fn readable(&self) -> Vec<String> {
         let (app, role) = (self.app(), self.state().token.identity.role.clone());
         let readable = app.relations().filter(|&(id, _)| app.may_read(&role, app.feed_of(id)));
-        // The parts of a compound come with its view.
-        let has_view = |id| app.compound_of(id)?.view.filter(|&view| app.may_read(&role, view));
-        let readable = readable.filter(|&(id, _)| has_view(id).is_none());
         readable.map(|(_, relation)| relation.name.clone()).collect()
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use driftwood_device::{Call, read};
+use driftwood_device::Call;
 use driftwood_flow::Generator;
 use driftwood_protocol::{
     Storage,
@@ -38,7 +38,7 @@ impl<'a> Write<'a> {
 
 impl Device {
     /// Puts a row in a table that devices write, in place of any with its key. Returns it too, with the
-    /// defaults of the columns that were left out. A compound tally merges the row's values.
+    /// defaults of the columns that were left out.
     ///
     /// ```no_run
     /// # use driftwood::{Device, Error, Key};
@@ -157,13 +157,8 @@ impl Device {
     /// # }
     /// ```
     pub fn write(&self, writes: &[Write]) -> Result<WriteId, Error> {
-        let resolve = |write: &Write| {
-            Ok((
-                read::variable::<StoreError>(self.app(), write.tally)?,
-                write.key.clone(),
-                write.op,
-            ))
-        };
+        let resolve =
+            |write: &Write| Ok((self.relation(write.tally)?, write.key.clone(), write.op));
         let writes = writes.iter().map(resolve).collect::<Result<Vec<_>, Error>>()?;
         self.save(|core, disk| core.write(disk, writes.iter().cloned()))
     }

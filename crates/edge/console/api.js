@@ -78,7 +78,7 @@ export class Edge {
  * Integers that a JavaScript number would round become `bigint`s.
  * @param {string} text
  */
-export function fromJson(text) {
+function fromJson(text) {
   /** @type {(key: string, value: unknown, context?: { source: string }) => unknown} */
   const revive = (_, value, context) => {
     if (!Number.isInteger(value) || Number.isSafeInteger(value)) return value;

@@ -4,7 +4,6 @@ import { Refusal, toJson } from "./api.js";
 import { address, card, h, lack, onText, redraw, remember, sentence, table } from "./dom.js";
 import { count, counted, duration } from "./format.js";
 import { Poll } from "./poll.js";
-import { Slice } from "./slice.js";
 import { WhyCard } from "./why.js";
 
 /** @import { Api, Edge, Replies, Row, Value } from "./api.js" */
@@ -19,7 +18,6 @@ export class DataPage {
   #edge;
   #relation;
   #why;
-  #slice;
   #search;
   /** @type {(string | null)[]} Where each page so far begins. */
   #starts = [null];
@@ -36,15 +34,13 @@ export class DataPage {
   /**
    * @param {Edge} edge
    * @param {Api["RelationSchema"]} relation
-   * @param {Api["Whoami"]} me
+   * @param {boolean} mayAskWhy
    */
-  constructor(edge, relation, me) {
-    const { choices } = address();
+  constructor(edge, relation, mayAskWhy) {
     this.#edge = edge;
     this.#relation = relation;
-    this.#search = choices.get("search") ?? "";
-    this.#slice = new Slice(relation, me.operates, choices);
-    this.#why = me.explains.includes(relation.name) ? new WhyCard(edge, relation, this.#slice) : null;
+    this.#search = address().choices.get("search") ?? "";
+    this.#why = mayAskWhy ? new WhyCard(edge, relation) : null;
     /** @type {Poll<Replies["read"] | Refusal>} */
     this.poll = new Poll((tookMs) => this.#restMs(tookMs), (signal, progress) => this.#read(signal, progress));
   }
@@ -91,11 +87,9 @@ export class DataPage {
       return h("button", { id: text.toLowerCase(), disabled: !starts, onClick, ref }, text);
     };
     const age = page && ageS > 5 && `, as of ${duration(Math.round(ageS))} ago`;
-    const scope = sliced_by.length ? `for ${this.#slice.name || "this token"}` : "in all";
-    const slice = this.#slice.view(() => {
-      this.#why?.askAgain();
-      this.#turnTo([null]);
-    });
+    const scope = sliced_by.length ? "for this token" : "in all";
+    const slicing = `each reader gets its own rows, by ${sliced_by.join(", ")} in its token. For another's, give \`driftwood read\` or \`why\` \`--claim\` or \`--subject\``;
+    const slice = sliced_by.length > 0 && h("p.note", { id: "slice" }, sentence(slicing));
     const footer = h(
       "footer",
       h("span.note", { id: "summary" }, page && `${isSearch ? this.#matches(page) : ""}${counted(page.total, "row")} ${scope}`, age),
@@ -129,7 +123,7 @@ export class DataPage {
   #turnTo(starts) {
     [this.#starts, this.#found, this.#earlier] = [starts, [], null];
     this.#heightPx = document.getElementById("rows")?.offsetHeight ?? 0;
-    remember({ search: this.#search, ...this.#slice.choices });
+    remember({ search: this.#search });
     this.poll.startAfresh();
     redraw();
   }
@@ -141,7 +135,7 @@ export class DataPage {
    * @param {() => void} progress
    */
   async #read(signal, progress) {
-    const question = { relation: this.#relation.name, search: this.#search, claims: this.#slice.claims, stale: true };
+    const question = { relation: this.#relation.name, search: this.#search, stale: true };
     /** @type {Row[]} */
     const rows = [];
     let [after, stale, current] = [this.#starts.at(-1), false, true];

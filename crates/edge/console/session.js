@@ -143,7 +143,7 @@ export class Session {
       link: dataLink(relation.name),
       title: relation.name,
       group: relation.kind === "view" ? "Views" : "Variables",
-      open: () => new DataPage(edge, relation, me),
+      open: () => new DataPage(edge, relation, me.explains.includes(relation.name)),
     }));
     this.destinations = me.operates ? [...forOperators, ...data] : data;
     // A search may not suit the new columns.

@@ -7,11 +7,9 @@ import { Poll } from "./poll.js";
 
 /** @import { Api, Edge, Value } from "./api.js" */
 /** @import { Content } from "./dom.js" */
-/** @import { Slice } from "./slice.js" */
 
 export class WhyCard {
   #name;
-  #slice;
   #columns;
   #poll;
   /** @type {string[]} What is in the fields. */
@@ -22,14 +20,12 @@ export class WhyCard {
   /**
    * @param {Edge} edge
    * @param {Api["RelationSchema"]} view
-   * @param {Slice} slice
    */
-  constructor(edge, view, slice) {
-    this.#slice = slice;
-    this.#name = () => (view.sliced_by?.length ? `${slice.name ? "this" : "this token's"} slice of ${view.name}` : view.name);
+  constructor(edge, view) {
+    this.#name = view.sliced_by?.length ? `this token's slice of ${view.name}` : view.name;
     this.#columns = view.columns.slice(0, view.key_len);
     this.#texts = this.#columns.map(() => "");
-    this.#poll = new Poll(() => 2000, (signal) => edge.call("why", signal, { view: view.name, key: this.#key, claims: slice.claims }));
+    this.#poll = new Poll(() => 2000, (signal) => edge.call("why", signal, { view: view.name, key: this.#key }));
   }
 
   /** @param {Value[]} key Or its first columns. */
@@ -38,11 +34,6 @@ export class WhyCard {
     this.#texts = this.#columns.map((_, place) => (key[place] === null ? "NULL" : String(key[place] ?? "")));
     this.#poll.startAfresh();
     redraw();
-  }
-
-  /** For when another slice is chosen. */
-  askAgain() {
-    if (this.#key) this.#poll.startAfresh();
   }
 
   close() {
@@ -90,7 +81,7 @@ export class WhyCard {
     const subject = this.#key.map((value, place) => `${this.#columns[place]?.name} = ${value ?? "NULL"}`).join(", ");
     return h(
       isOld || lack(why) ? ".old" : "",
-      banner(why.showing && !why.caveat ? "good" : "warn", `${why.showing ? "In" : "Not in"} ${this.#name()}`, subject, this.#slice.name && h("p", `For ${this.#slice.name}`)),
+      banner(why.showing && !why.caveat ? "good" : "warn", `${why.showing ? "In" : "Not in"} ${this.#name}`, subject),
       lack(why),
       why.caveat && h("p.note", why.caveat),
       why.trails.map(trail),

@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, ensure};
-use driftwood_flow::{App, Author, Edit, Holder, Key, PartKind, QueryError, Replica, Row, Value};
+use driftwood_flow::{App, Author, Edit, Holder, QueryError, Replica, Row, Value};
 use driftwood_lattice::Level;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -13,8 +13,6 @@ const SCHEMA: &str = "
     CREATE TABLE products (id BIGINT PRIMARY KEY, name TEXT, brand BIGINT NOT NULL);
     CREATE TABLE brands (id BIGINT PRIMARY KEY, name TEXT);
     CREATE TABLE sold (product BIGINT PRIMARY KEY, n COUNTER);";
-const COMPOUNDS: [&str; 4] =
-    ["n COUNTER(18,6)", "a COUNTER, b COUNTER, c COUNTER", "n TEXT ONCE", "n APPROX_DISTINCT"];
 const VIEWS: [(&str, &str); 8] = [
     ("JOIN, to compare", "SELECT p.id, b.name FROM products p JOIN brands b ON b.id = brand"),
     ("LEFT JOIN", "SELECT p.id, b.name FROM products p LEFT JOIN brands b ON b.id = brand"),
@@ -32,7 +30,6 @@ fn main() -> Result<()> {
     for rows in [40_000, 400_000] {
         println!("{rows} rows\n{:20}{:>10}{:>10}", "µs a change", "edge", "holder");
         VIEWS.into_iter().try_for_each(|(label, query)| measure(label, query, rows))?;
-        COMPOUNDS.into_iter().try_for_each(|values| compound(values, rows))?;
         search(rows)?;
     }
     Ok(())
@@ -82,41 +79,6 @@ fn measure(label: &str, query: &str, rows: i64) -> Result<()> {
         [at_edge, began.elapsed() / CHANGES].map(|it| it.as_secs_f64() * 1e6);
     ensure!(holder.read(view).context("it is held")?.iter().eq(replica.read(view).iter()));
     println!("{label:20}{at_edge:10.1}{at_holder:10.1}");
-    Ok(())
-}
-
-/// Raises one part of a compound tally at a time, after each part has been given `rows` keys.
-fn compound(values: &str, rows: i64) -> Result<()> {
-    let app =
-        Arc::new(App::from_sql(&format!("CREATE TABLE t (k BIGINT PRIMARY KEY, {values});"))?);
-    let (mut replica, random) = (Replica::new(app.clone()), &mut StdRng::seed_from_u64(1));
-    let parts = &app.compound("t").context("it is a compound")?.parts;
-    let raise = |replica: &mut Replica, tally, number: i64, turn: u32| {
-        let (key, up) = match parts[0].kind {
-            PartKind::Once => (vec![number.into(), turn.to_string().as_str().into()], 1),
-            PartKind::Distinct => {
-                (vec![(number / 1024).into(), (number % 1024).into()], (1 << 63) + u64::from(turn))
-            }
-            _ => (vec![number.into()], turn.into()),
-        };
-        replica.raise(tally, &Key::new(key), Level { up, down: 0 });
-    };
-    for part in parts {
-        (0..rows).for_each(|number| raise(&mut replica, part.tally, number, 1));
-    }
-    replica.step();
-    let mut time = |replica: &mut Replica, first: u32| {
-        let began = Instant::now();
-        for turn in first..first + CHANGES {
-            raise(replica, parts[0].tally, random.random_range(0..rows), turn);
-            replica.step();
-        }
-        began.elapsed() / CHANGES
-    };
-    let unwatched = time(&mut replica, 2);
-    replica.watch(app.find("t").context("it has a view")?);
-    let watched = time(&mut replica, 2 + CHANGES);
-    println!("{values}: {unwatched:.1?} at an edge, and {watched:.1?} if watched");
     Ok(())
 }
 

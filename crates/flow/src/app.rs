@@ -24,8 +24,8 @@ pub use self::{
     policy::{Policy, WriteCheck},
 };
 use crate::{
-    Claim, Compound, Edition, Generated, Plan, Precision, Retention, TallyKind, Type, Value,
-    rows::Inner, view::edition,
+    Claim, Edition, Generated, Plan, Precision, Retention, TallyKind, Type, Value, rows::Inner,
+    view::edition,
 };
 
 /// A checked application. Immutable.
@@ -35,7 +35,6 @@ pub struct App {
     places: ByRelation<usize>,
     /// The relations behind its [device tables](crate::rows), which are found only by id.
     pub(crate) inner: BTreeMap<RelationId, Inner>,
-    pub(crate) compounds: Vec<Compound>,
     pub(crate) grants: Vec<Grant>,
     pub(crate) policies: Vec<Policy>,
     pub(crate) source: Arc<str>,
@@ -394,17 +393,13 @@ impl Relation {
 
     /// Whether `key` may be written to this variable: the right types, no null, not too long.
     pub fn accepts_key(&self, key: &[Value]) -> bool {
+        let length =
+            |v: &Value| v.as_text().map(str::as_bytes).or(v.as_bytes()).map_or(0, <[_]>::len);
         key.len() == self.key_len
             && key.iter().zip(&self.columns).all(|(value, column)| {
                 value.type_of() == Some(column.ty) && column.precision_exceeded_by(value).is_none()
             })
-            && Self::key_bytes(key) <= Self::KEY_BYTES_MAX
-    }
-
-    pub(crate) fn key_bytes(key: &[Value]) -> usize {
-        let length =
-            |v: &Value| v.as_text().map(str::as_bytes).or(v.as_bytes()).map_or(0, <[_]>::len);
-        key.iter().map(length).sum()
+            && key.iter().map(length).sum::<usize>() <= Self::KEY_BYTES_MAX
     }
 
     /// Why it does not [accept](Self::accepts_key) `key`, in a few words.

@@ -82,16 +82,6 @@ impl Expr {
         Self::Binary(op, Box::new(left), Box::new(right))
     }
 
-    /// The integer under a [decimal](Builtin::Scale), and its scale. The two are in the same order.
-    pub(crate) fn units(&self) -> (&Self, Option<u8>) {
-        match self {
-            Self::Call(Function::Builtin(Builtin::Scale(it)), units) => {
-                (&units[0], Some(it.scale()))
-            }
-            _ => (self, None),
-        }
-    }
-
     /// The value of the expression for `row`.
     pub fn eval(&self, row: &[Value]) -> Value {
         match self {

@@ -19,7 +19,7 @@ use crate::{
     Step, ViewState,
     graph::{Batch, PASS_CHANGES_MAX, Purpose, Sign},
     inputs::tallies::Tallies,
-    read::{Form, Sorted, Watches},
+    read::{Form, Watches},
     view::{
         held::Held,
         maintained::{Listener, Maintained},
@@ -316,12 +316,6 @@ impl Holder {
             Some(views) => views.read(relation),
             None => self.held.get(&relation)?.read(relation),
         }
-    }
-
-    /// What it knows of `tally`, held or not: its own writes, and what has come with any view.
-    pub fn known(&self, tally: RelationId) -> Option<Rows<'_>> {
-        let width = self.app.get(tally)?.columns.len();
-        Some(Rows::of_variable(Sorted::Tally(self.tallies.get(tally)?), width))
     }
 
     /// Why the rows of `relation` [are withheld](Rows::are_withheld), if they are.

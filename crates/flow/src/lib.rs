@@ -3,7 +3,6 @@
 mod app;
 mod calendar;
 mod claims;
-mod compound;
 mod expr;
 mod graph;
 mod holder;
@@ -31,7 +30,6 @@ pub use app::{
 };
 pub use calendar::{Calendar, Retention};
 pub use claims::Claims;
-pub use compound::{Compound, Part, PartKind};
 pub use expr::{BinaryOp, Builtin, Claim, Expr, Function, TimeField, TypeError, UnaryOp};
 pub use graph::DenseMap;
 pub use holder::{Holder, Withheld};

@@ -23,7 +23,7 @@ use crate::{
         tallies::{Tallies, Tally},
         visible,
     },
-    read::{Census, Counts, Form, Parts, Sorted, Watches},
+    read::{Census, Form, Sorted, Watches},
     slice::SlicedView,
     view::{
         cut::Cut,
@@ -76,7 +76,6 @@ struct Derived {
     tallies: Tallies,
     /// Of the rows that each table shows, by relation.
     censuses: BTreeMap<RelationId, Census>,
-    counts: Counts,
     /// Changes of the table being merged that have not yet been passed on.
     table_changes: Batch<Row>,
     /// The keys of device tables that have several versions.
@@ -115,7 +114,6 @@ impl Replica {
         let derived = Derived {
             tallies: Tallies::new(&app),
             censuses: BTreeMap::new(),
-            counts: Counts::default(),
             table_changes: Batch::default(),
             contested: BTreeSet::new(),
             maintained: Vec::new(),
@@ -271,9 +269,7 @@ impl Replica {
                 Rows::withheld(self.app()[relation].columns.len())
             }
             None if self.app()[relation].is_view() => {
-                let rows = self.derived.read_view(relation);
-                rows.or_else(|| self.derived.read_parts(relation))
-                    .expect("a view is watched before it is read")
+                self.derived.read_view(relation).expect("a view is watched before it is read")
             }
             None => read_table(self.app(), &self.catalog, &self.derived.censuses, relation),
         }
@@ -415,8 +411,7 @@ impl Replica {
     fn maintain_missing(&mut self, wanted: &[RelationId]) {
         let views = self.app().relations().filter(|(_, it)| it.is_view()).map(|(id, _)| id);
         let is_missing = |view: &RelationId| {
-            let is_needed = self.maintains_all && self.derived.read_parts(*view).is_none();
-            (is_needed || wanted.contains(view)) && self.derived.read_view(*view).is_none()
+            (self.maintains_all || wanted.contains(view)) && self.derived.read_view(*view).is_none()
         };
         let missing = views.filter(|&view| !self.app().reads_claims(view)).filter(is_missing);
         let missing = Vec::from_iter(missing);
@@ -441,14 +436,6 @@ impl Derived {
 
     fn read_view(&self, view: RelationId) -> Option<Rows<'_>> {
         self.maintained.iter().find_map(|views| views.read(view))
-    }
-
-    /// The rows of a compound's view, if that need not be maintained to be read.
-    fn read_parts(&self, view: RelationId) -> Option<Rows<'_>> {
-        let compound =
-            self.app.compound(&self.app[view].name).filter(|it| it.is_read_from_parts())?;
-        let parts = Parts { compound, tallies: &self.tallies, counts: &self.counts };
-        Some(Rows::of_variable(Sorted::Parts(parts), compound.row.columns.len()))
     }
 
     /// Operators read levels as they are now, so they must hear of rises before anything else.

@@ -150,9 +150,7 @@ pub(crate) fn locate(
         let statements = statement::split(source).ok()?.into_iter();
         let mut declarations =
             statements.filter_map(|it| Declaration::parse(&mut Statement::new(it).ok()?).ok());
-        // A compound's part has its name, a dot and more.
-        let declared = relation.split('.').next()?;
-        let declaration = declarations.find(|it| name_of(it.name()) == declared)?;
+        let declaration = declarations.find(|it| name_of(it.name()) == relation)?;
         let field = match (&declaration, column) {
             (Declaration::Variable(variable), Some(column)) => variable.field(column),
             _ => None,

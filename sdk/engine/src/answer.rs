@@ -38,11 +38,6 @@ impl Answer {
         Self::with_values(json, rows.iter().flat_map(|row| row.iter()))
     }
 
-    pub fn inserted(app: &App, name: &str, rows: Vec<Row>) -> Self {
-        let columns = app.written(name).into_iter().flat_map(|it| &it.columns);
-        Self::selected(read::Answer { columns: columns.map(|it| it.name.clone()).collect(), rows })
-    }
-
     pub fn selected(read::Answer { columns, rows }: read::Answer) -> Self {
         let json = json!({ "columns": columns, "count": rows.len() });
         Self::with_values(json, rows.iter().flat_map(|row| row.iter()))
@@ -133,11 +128,9 @@ impl Answer {
             let (sql, ty) = (it.ty.to_string(), name_in_typescript(it.ty));
             json!({ "name": it.name, "sql": sql, "type": ty, "nullable": it.nullable })
         };
-        let relation = |it: &Relation| {
-            let inserted = app.compound(&it.name).map(|it| it.row.columns.iter().map(column));
+        let relation = |(_, it): (_, &Relation)| {
             let (operations, value): (&[&str], _) = match it.tally_kind() {
                 None if it.is_device_table() => (&["insertRow", "updateRow", "deleteRow"], "never"),
-                None if inserted.is_some() => (&["insertRow"], "never"),
                 None => (&[], "never"),
                 Some(TallyKind::Counter | TallyKind::PnCounter) => (&["add"], "bigint"),
                 Some(TallyKind::Set) => (&["insert", "remove"], "boolean"),
@@ -147,14 +140,12 @@ impl Answer {
             json!({
                 "name": it.name,
                 "columns": Vec::from_iter(it.columns.iter().map(column)),
-                "inserted": inserted.map(Vec::from_iter),
                 "keyLength": it.key_len,
                 "operations": operations,
                 "value": value,
             })
         };
-        let unread = app.compounds().iter().filter(|it| it.view.is_none()).map(|it| &it.row);
-        Self::plain(Vec::from_iter(app.relations().map(|it| it.1).chain(unread).map(relation)))
+        Self::plain(Vec::from_iter(app.relations().map(relation)))
     }
 
     fn with_values<'a>(json: Json, values: impl IntoIterator<Item = &'a Value>) -> Self {

@@ -131,8 +131,7 @@ impl Options {
 
 impl Write {
     pub fn resolve<S>(&self, app: &App) -> Result<Resolved, Error<S>> {
-        let name = self.variable.clone();
-        let relation = app.written(&name).ok_or_else(|| Error::UnknownName(name.clone()))?;
+        let (name, relation) = (self.variable.clone(), &app[read::relation(app, &self.variable)?]);
         let (key, columns) =
             (values::key(relation, &self.key)?, values::columns(relation, &self.columns)?);
         let number = || values::integer(self.number.as_ref().unwrap_or(&Given::Null));

@@ -123,7 +123,7 @@ impl Opened {
             }
             Call::InsertRow(write) => {
                 let (_, rows) = device.apply([write.resolve(app)?])?;
-                Ok(Answer::inserted(app, &write.variable, rows))
+                Ok(Answer::rows(app, &write.variable, &rows))
             }
             Call::Undelivered(after) => {
                 let writes = device.undelivered(WriteId(after))?;

@@ -3,7 +3,6 @@ import { CLOSED, DriftwoodError, invalid } from "./error.js";
 import type {
   Change,
   Columns,
-  Inserted,
   Integer,
   Name,
   Operation,
@@ -107,9 +106,9 @@ export class Device<S extends Schema = Untyped> {
   }
 
   /** Puts a row in a table. Gives it, with the defaults of the columns that were left out. */
-  async insertRow<N extends Taking<S, "insertRow">>(table: N, columns: Columns<S[N]>): Promise<Inserted<S[N]>> {
+  async insertRow<N extends Taking<S, "insertRow">>(table: N, columns: Columns<S[N]>): Promise<S[N]["row"]> {
     const answer = await this.#call({ insertRow: tagWrite({ operation: "insertRow", variable: table, columns }) });
-    return (await rowsOf(answer))[0] as Inserted<S[N]>;
+    return (await rowsOf(answer))[0] as S[N]["row"];
   }
 
   /** Changes some columns of a row that this device holds. */

@@ -16,7 +16,6 @@ interface Column {
 interface Relation {
   name: string;
   columns: Column[];
-  inserted: Column[] | null;
   keyLength: number;
   operations: string[];
   value: string;
@@ -34,11 +33,9 @@ function tuple(columns: Column[]): string {
   return `[${columns.map(given).join(", ")}]`;
 }
 
-const record = (columns: Column[]) => `{ ${columns.map((it) => `${quoted(it.name)}: ${typeOf(it)}`).join("; ")} }`;
-
-function declare({ name, columns, inserted, keyLength, operations, value }: Relation): string {
+function declare({ name, columns, keyLength, operations, value }: Relation): string {
   return `  ${quoted(name)}: {
-    row: ${record(columns)};${inserted ? `\n    inserted: ${record(inserted)};` : ""}
+    row: { ${columns.map((column) => `${quoted(column.name)}: ${typeOf(column)}`).join("; ")} };
     columns: ${tuple(columns)};
     key: ${tuple(columns.slice(0, keyLength))};
     operation: ${operations.map((it) => `"${it}"`).join(" | ") || "never"};

@@ -13,11 +13,8 @@ export type Operation = TallyOperation | "insertRow" | "updateRow" | "deleteRow"
 
 /** Some columns of a row, by name. Whether a value fits its column exactly is checked when it is written. */
 export type Columns<R extends Relation> = {
-  readonly [C in keyof Inserted<R>]?: Inserted<R>[C] | AlsoGiven<Inserted<R>[C]>;
+  readonly [C in keyof R["row"]]?: R["row"][C] | AlsoGiven<R["row"][C]>;
 };
-
-/** A row as it is inserted. Only a compound tally is read in other columns. */
-export type Inserted<R extends Relation> = R extends { inserted: infer Row } ? Row : R["row"];
 
 type AlsoGiven<T> = T extends bigint ? number : T extends string ? Date | bigint : never;
 

@@ -87,9 +87,7 @@ impl Device {
     /// Puts a row in a table. Returns it, with the defaults of the columns that were left out.
     pub fn insert_row(&self, table: &str, columns: &[NamedValue]) -> Result<Rows> {
         let insert = driftwood::Operation::Insert(table.into(), values::columns(columns)?);
-        let columns = self.device.app().written(table).into_iter().flat_map(|it| &it.columns);
-        let names = Vec::from_iter(columns.map(|column| column.name.clone()));
-        Ok(Rows::new(&names, self.device.apply([insert])?.1))
+        Ok(Rows::new(&self.columns(table), self.device.apply([insert])?.1))
     }
 
     /// The first writes after the number `after` that are not safe, one row for each operation. Its columns are

@@ -77,17 +77,6 @@ test("what would not arrive exactly is refused, and nothing of its write is save
   await assert.rejects(Device.open({ ...options("a"), folder: undefined }), { kind: "Invalid", message: /`folder`/ });
 });
 
-test("a row is merged into a compound tally, in the columns that it is written in", async () => {
-  const phone = await Device.open<App>(options("counting"));
-  await Promise.all([phone.subscribe("stats"), phone.subscribe("reach")]);
-  await phone.insertRow("stats", { id: 9, clicks: 1, spent: "2.50" });
-  assert.deepEqual(await phone.insertRow("stats", { id: 9, spent: 1n }), { id: 9n, clicks: null, spent: "1" });
-  await phone.write([{ operation: "insertRow", variable: "reach", columns: { id: 9, people: "ada" } }]);
-  assert.deepEqual(await phone.rows("stats"), [{ id: 9n, clicks: 1n, spent: "3.5" }]);
-  assert.deepEqual(await phone.rows("reach"), [{ id: 9n, people: 1n }]);
-  await phone.close();
-});
-
 test("calls take effect in order, and closing waits for them", async () => {
   const settings = options("hasty");
   const phone = await Device.open<App>(settings);

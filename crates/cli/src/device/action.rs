@@ -25,7 +25,7 @@ pub enum Action {
         #[arg(long, default_value_t = 1, allow_negative_numbers = true)]
         amount: i64,
     },
-    /// Put a row in a table or a compound tally, given as COLUMN=VALUE …; or put keys in a set, or raise their flags.
+    /// Put a row in a table, given as COLUMN=VALUE …; or put keys in a set, or raise their flags.
     Insert(Target),
     /// Change some columns of a table's row.
     Update {
@@ -119,7 +119,7 @@ impl Action {
         match self {
             Self::Add { target, amount } => target.write(device, TallyOp::Add(amount)),
             Self::Insert(Target { tally, keys })
-                if written(device, &tally)?.tally_kind().is_none() =>
+                if relation(device, &tally)?.tally_kind().is_none() =>
             {
                 rows::insert(device, tally, &keys)
             }
@@ -157,7 +157,7 @@ impl Action {
 
 impl Target {
     fn write(&self, device: &Device, op: TallyOp) -> Result<Answer> {
-        let relation = written(device, &self.tally)?;
+        let relation = relation(device, &self.tally)?;
         // A tally with no key columns has one key, the empty one.
         let keys =
             self.keys.iter().map(|key| Some(&**key)).chain(self.keys.is_empty().then_some(None));
@@ -268,11 +268,6 @@ fn status(device: &Device) -> Result<Answer> {
 pub fn relation<'a>(device: &'a Device, name: &str) -> Result<&'a Relation> {
     let id = device.app().find(name).ok_or_else(|| driftwood::Error::UnknownName(name.into()))?;
     Ok(&device.app()[id])
-}
-
-/// The same, in the columns in which it is written.
-pub fn written<'a>(device: &'a Device, name: &str) -> Result<&'a Relation> {
-    device.app().written(name).map_or_else(|| relation(device, name), Ok)
 }
 
 pub fn json_rows(relation: &Relation, rows: &[Row]) -> serde_json::Value {

@@ -5,7 +5,7 @@ use driftwood::{Columns, Device, Operation, flow::Relation};
 use driftwood_edge::api::{value_from_json, value_from_text};
 use serde_json::{Value as Json, json};
 
-use super::action::{json_rows, parse_key, written};
+use super::action::{json_rows, parse_key, relation};
 use crate::{answer::Answer, table::rows_table, text::counted};
 
 pub fn insert(device: &Device, table: String, words: &[String]) -> Result<Answer> {
@@ -27,8 +27,7 @@ pub fn delete(device: &Device, table: &str, keys: &[String]) -> Result<Answer> {
 }
 
 fn device_table<'a>(device: &'a Device, name: &str) -> Result<&'a Relation> {
-    let table = Some(written(device, name)?)
-        .filter(|it| it.is_device_table() || device.app().compound(name).is_some());
+    let table = Some(relation(device, name)?).filter(|it| it.is_device_table());
     Ok(table.ok_or_else(|| driftwood::DeviceError::NotForDevices(name.into()))?)
 }
 
@@ -40,7 +39,7 @@ fn write(device: &Device, table: &Relation, operations: Vec<Operation>) -> Resul
         true => format!("Saved {written} on this device alone."),
         false => format!("Saved {written} on this device, {saved} in all."),
     };
-    if written < count && table.is_device_table() {
+    if written < count {
         text += &format!(" {} found no row here.", counted(count - written, "delete"));
     }
     if !inserted.is_empty() && table.columns.iter().any(|it| it.generated.is_some()) {

@@ -102,11 +102,8 @@ impl State {
             tally.name.clone_from(name);
             return Ok(tally);
         }
-        // The part of a compound has a dot in its name, which may also be too long for PostgreSQL.
-        tally.name = tally.name.replace('.', "_");
         // Files that were applied apart may give two tallies one name, and SQLite ignores case.
-        if tally.name.len() > 63
-            || self.tables.values().any(|name| name.eq_ignore_ascii_case(&tally.name))
+        if self.tables.values().any(|name| name.eq_ignore_ascii_case(&tally.name))
             || transaction.has_other_object(&tally.name)?
         {
             tally.name = format!("{:.54}_{:08x}", tally.name, id.0);

@@ -51,7 +51,7 @@ enum Action {
 
 #[derive(clap::Subcommand)]
 enum Single {
-    /// Put a row in a table, in place of any with its key; or a key in a set; or raise a flag; or merge a row into a compound tally.
+    /// Put a row in a table, in place of any with its key; or a key in a set; or raise a flag.
     Insert {
         /// The variable.
         variable: String,
@@ -177,7 +177,7 @@ fn verdict(reply: &WriteReply, asked: Durability, seat: usize) -> String {
 impl Single {
     fn operation(self, client: &mut Client) -> Result<Operation> {
         let mut resolve = |Target { variable, key }| {
-            let relation: RelationSchema = schema::find(client, &variable)?.as_written();
+            let relation: RelationSchema = schema::find(client, &variable)?;
             anyhow::Ok((variable, parse_key(&relation, key.as_deref())?, relation))
         };
         Ok(match self {

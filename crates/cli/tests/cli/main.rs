@@ -6,7 +6,6 @@ mod changes;
 mod check;
 mod cluster;
 mod combined;
-mod compounds;
 mod console;
 mod demo;
 mod deploy;

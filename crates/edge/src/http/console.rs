@@ -35,7 +35,7 @@ pub(super) fn routes() -> Router<Arc<Service>> {
         "image/svg+xml": "logo.svg";
         "text/javascript; charset=utf-8": "api.js" "cluster.js" "data.js" "dataflow.js" "dom.js"
             "format.js" "frame.js" "layout.js" "main.js" "others.js" "poll.js" "session.js"
-            "slice.js" "trends.js" "viewport.js" "why.js" "vendor/dagre.js" "vendor/preact.js";
+            "trends.js" "viewport.js" "why.js" "vendor/dagre.js" "vendor/preact.js";
         "text/plain; charset=utf-8": "vendor/dagre.LICENSE.txt" "vendor/preact.LICENSE.txt";
     };
     let entrance = get(async || Redirect::temporary("console/"));

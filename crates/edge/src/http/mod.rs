@@ -327,13 +327,12 @@ impl Pinned {
     }
 
     fn find_readable(&self, caller: &Caller, name: &str) -> Result<RelationId, Failure> {
-        if let Some(declared) = self.app.written(name) {
-            DeviceError::unless_live(declared).map_err(|it| Failure::invalid(it.to_string()))?;
-            if declared.is_local() {
-                return Err(Failure::invalid(DeviceError::Local(name.into()).to_string()));
-            }
-        }
         let relation = self.find(name)?;
+        DeviceError::unless_live(&self.app[relation])
+            .map_err(|it| Failure::invalid(it.to_string()))?;
+        if self.app[relation].is_local() {
+            return Err(Failure::invalid(DeviceError::Local(name.into()).to_string()));
+        }
         let may_read = self.app.may_read(&caller.role, relation);
         if may_read { Ok(relation) } else { Err(Refusal::MayNotRead(name.to_owned()).into()) }
     }

@@ -4,8 +4,8 @@ use std::{sync::OnceLock, time::SystemTime};
 
 use axum::{Extension, Json, body::Body, extract::State};
 use driftwood_flow::{
-    Compound, Date, Definition, Edit, Generator, Relation, RelationId, TallyKind, TallyOp,
-    TallyOpError, Value,
+    Date, Definition, Edit, Generator, Relation, RelationId, TallyKind, TallyOp, TallyOpError,
+    Value,
 };
 use driftwood_protocol::{Caller, Refusal, Request, Response, Stamp, Write};
 use serde::{Deserialize, de::IgnoredAny};
@@ -209,29 +209,23 @@ impl Pinned {
         if ops.is_empty() {
             return Err(Failure::invalid("`ops` is empty; give at least one operation"));
         }
-        let (mut writes, mut values, mut bytes) = (Vec::with_capacity(ops.len()), 0, 0);
-        for (index, op) in ops.iter().enumerate() {
-            let converted = parse_json(op.get().as_bytes()).and_then(|mut op| {
+        let (mut values, mut bytes) = (0, 0);
+        let convert = |(index, op): (usize, &&RawValue)| {
+            let write = parse_json(op.get().as_bytes()).and_then(|mut op| {
                 columns.expand(&mut op).map_err(Failure::invalid)?;
-                match self.app.compound(op.variable()) {
-                    Some(compound) => self.write_parts(caller, compound, &op, &mut writes),
-                    None => self.write(caller, &op).map(|write| writes.push(write)),
-                }
+                self.write(caller, &op)
             });
-            converted.map_err(|mut failure| {
+            let write = write.map_err(|mut failure| {
                 failure.detail.message.insert_str(0, &format!("ops[{index}]: "));
                 failure
             })?;
-            match writes.last() {
-                Some(Write::Table(Edit::Insert { row, .. })) => {
-                    values += row.len();
-                    bytes += row.iter().map(text_bytes).sum::<usize>();
-                }
-                Some(Write::Table(Edit::Update { columns, .. })) => values += columns.len(),
-                _ => {}
+            if let Write::Table(Edit::Insert { row, .. }) = &write {
+                values += row.len();
+                bytes += row.iter().map(text_bytes).sum::<usize>();
             }
-            // A row of a compound comes to a write for each of its values.
-            let values = values + writes.len() - (index + 1);
+            if let Write::Table(Edit::Update { columns, .. }) = &write {
+                values += columns.len();
+            }
             if bytes > TEXT_BYTES_MAX {
                 let message = format!(
                     "this write is too large: with their defaults, its rows take over {} MB; send it \
@@ -247,28 +241,9 @@ impl Pinned {
                 );
                 return Err(Failure::new(ErrorCode::TooLarge, message));
             }
-        }
-        Ok(writes)
-    }
-
-    fn write_parts(
-        &self,
-        caller: &Caller,
-        compound: &Compound,
-        op: &Operation,
-        writes: &mut Vec<Write>,
-    ) -> Result<(), Failure> {
-        if compound.parts.iter().all(|it| self.app.may_write(&caller.role, it.tally).is_none()) {
-            return Err(Refusal::MayNotWrite(compound.row.name.clone()).into());
-        }
-        let Operation::Insert { row, .. } = op else {
-            return Err(Failure::invalid(compound.misuse().to_string()));
+            Ok(write)
         };
-        let row =
-            row_from_json_with(&compound.row, row, |_| Value::Null).map_err(Failure::invalid)?;
-        let parts = compound.writes(&row).map_err(|it| Failure::invalid(it.to_string()))?;
-        writes.extend(parts.into_iter().map(|(tally, key, op)| Write::Tally(tally, key, op)));
-        Ok(())
+        ops.iter().enumerate().map(convert).collect()
     }
 
     fn write(&self, caller: &Caller, op: &Operation) -> Result<Write, Failure> {

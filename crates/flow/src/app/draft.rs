@@ -2,8 +2,6 @@
 //!
 //! Invariant: after each call the draft is a valid application. A call that fails changes nothing.
 
-mod compound;
-
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::{
@@ -35,11 +33,6 @@ pub struct Draft {
 type Fault = (&'static str, &'static str);
 
 const SAME_ID: Fault = ("has by rare chance the same id as another", "give it another name");
-
-const VALUE_WITH_OPTIONS: Fault = (
-    "is a tally's value, which starts and merges in its own way",
-    "remove its NULL, DEFAULT or MERGE",
-);
 
 const NOT_LIVE: Fault = (
     "has export = 'only', so no edge holds it and nothing can read it",
@@ -108,16 +101,6 @@ impl Draft {
         export: Export,
         retention: Retention,
     ) -> Result<RelationId, AppError> {
-        self.add(Self::new_tally(name, columns, kind, export, retention)?)
-    }
-
-    fn new_tally(
-        name: &str,
-        columns: Vec<Column>,
-        kind: TallyKind,
-        export: Export,
-        retention: Retention,
-    ) -> Result<Relation, AppError> {
         if let Some(fault) = retention_fault(retention, &columns, export) {
             return Err(refuse(name, fault));
         }
@@ -128,7 +111,11 @@ impl Draft {
         export_fault(name, &columns, export).map_or(Ok(()), |fault| Err(refuse(name, fault)))?;
         let key_len = columns.len().saturating_sub(usize::from(!kind.is_set()));
         let definition = Definition::Tally(kind);
-        Ok(Relation { export, retention, ..Relation::new(name, columns, key_len, definition) })
+        self.add(Relation {
+            export,
+            retention,
+            ..Relation::new(name, columns, key_len, definition)
+        })
     }
 
     /// Declares a view, and optimises its plan. The plan may scan earlier views.
@@ -180,7 +167,9 @@ impl Draft {
                 let advice = "grant the right to write the variables that it reads";
                 return Err(refuse(&relation.name, ("is a view, which nobody writes", advice)));
             }
-            (Right::Read, _) => relation.check_live().map(|()| right)?,
+            (Right::Read, _) if !relation.is_live() => {
+                return Err(refuse(&relation.name, NOT_LIVE));
+            }
             (Right::Write(_), Definition::Table(_)) if !relation.is_device_table() => {
                 Right::Write(Limits::NONE)
             }
@@ -229,8 +218,10 @@ impl Draft {
         let plan = self.inline_views(plan);
         plan.size()?;
         plan.domains(&self.app)?;
-        plan.variables().into_iter().try_for_each(|id| self.app[id].check_live())?;
-        Ok(plan)
+        match plan.variables().into_iter().find(|&id| !self.app[id].is_live()) {
+            Some(id) => Err(refuse(&self.app[id].name, NOT_LIVE)),
+            None => Ok(plan),
+        }
     }
 
     fn inline_views(&self, plan: &Arc<Plan>) -> Arc<Plan> {
@@ -244,22 +235,12 @@ impl Draft {
     }
 
     fn add(&mut self, relation: Relation) -> Result<RelationId, AppError> {
-        self.check_name(&relation.name)?;
-        self.add_named(relation)
-    }
-
-    fn check_name(&self, name: &str) -> Result<(), AppError> {
-        name_fault(name, self.app.written(name).is_some())
-            .map_or(Ok(()), |it| Err(refuse(name, it)))
-    }
-
-    fn add_named(&mut self, relation: Relation) -> Result<RelationId, AppError> {
         TooLarge::RELATIONS.check(self.app.relations.len() + 1)?;
         TooLarge::COLUMNS.check(relation.columns.len())?;
         let name = &relation.name;
-        let fault =
-            (relation.columns.is_empty().then_some(("has no columns", "give it at least one")))
-                .or(self.app.get(relation.id()).map(|_| SAME_ID));
+        let fault = name_fault(name, self.app.find(name).is_some())
+            .or(relation.columns.is_empty().then_some(("has no columns", "give it at least one")))
+            .or(self.app.get(relation.id()).map(|_| SAME_ID));
         if let Some(fault) = fault {
             return Err(refuse(name, fault));
         }
@@ -282,19 +263,13 @@ impl Draft {
     }
 }
 
-impl Relation {
-    pub(crate) fn check_live(&self) -> Result<(), AppError> {
-        if self.is_live() { Ok(()) } else { Err(refuse(&self.name, NOT_LIVE)) }
-    }
-}
-
 fn refuse(name: &str, (problem, advice): Fault) -> AppError {
     AppError::Relation { name: name.into(), problem, advice }
 }
 
 fn export_fault(name: &str, columns: &[Column], export: Export) -> Option<Fault> {
     let system_columns = ["tableoid", "xmin", "cmin", "xmax", "cmax", "ctid", "driftwood_row"];
-    let is_reserved = |start| name.to_ascii_lowercase().replace('.', "_").starts_with(start);
+    let is_reserved = |start| name.to_ascii_lowercase().starts_with(start);
     match () {
         () if export == Export::Never => None,
         () if columns.iter().any(|it| system_columns.contains(&&*it.name)) => Some((
@@ -358,7 +333,10 @@ fn column_fault(relation: &Relation, index: usize) -> Option<Fault> {
             "is part of the key, which every write must give and none can change",
             "remove its DEFAULT or MERGE",
         )),
-        Definition::Tally(_) if has_options || column.nullable => Some(VALUE_WITH_OPTIONS),
+        Definition::Tally(_) if has_options || column.nullable => Some((
+            "is a tally's value, which starts and merges in its own way",
+            "remove its NULL, DEFAULT or MERGE",
+        )),
         Definition::Tally(kind) if !is_key && kind.domain().ty != Some(column.ty) => Some((
             "has the wrong type for this tally",
             "a flag is a BOOLEAN, and any other value a BIGINT",

@@ -1,10 +1,10 @@
-//! The functions that have one signature each: those of dates, times, exact numbers and compound tallies.
+//! The functions that have one signature each: those of dates, times and exact numbers.
 
 use bigdecimal::RoundingMode;
 use serde::Serialize;
 
 use super::calendar::{Interval, TimeField};
-use crate::{Date, Precision, Type, Value, compound::sketch};
+use crate::{Date, Precision, Type, Value};
 
 /// A function with one signature. It is null if an argument is, or if its result is out of range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -29,12 +29,6 @@ pub enum Builtin {
     Ceil,
     /// A number rounded to this precision's scale, if it then fits.
     Fit(Precision),
-    /// The number that an integer stands for, if it counts in this precision's last decimal.
-    Scale(Precision),
-    /// What a HyperLogLog's register of this rank gives towards an [`Self::Estimate`].
-    RegisterGain,
-    /// A HyperLogLog's estimate, from the number of its written registers and the sum of their gains.
-    Estimate,
 }
 
 /// What a function takes and gives.
@@ -57,9 +51,6 @@ impl Builtin {
             Self::Extract(_) => (&[Timestamp], Numeric, true),
             Self::Round | Self::Trunc => (&[Numeric, Int], Numeric, false),
             Self::Floor | Self::Ceil | Self::Fit(_) => (&[Numeric], Numeric, false),
-            Self::Scale(_) => (&[Int], Numeric, true),
-            Self::RegisterGain => (&[Int], Int, true),
-            Self::Estimate => (&[Int, Int], Int, false),
         };
         Signature { arguments, result, is_total }
     }
@@ -76,9 +67,6 @@ impl Builtin {
             Self::Floor => "FLOOR",
             Self::Ceil => "CEIL",
             Self::Fit(_) => "CAST",
-            Self::Scale(_) => "DECIMAL",
-            Self::RegisterGain => "REGISTER_GAIN",
-            Self::Estimate => "ESTIMATE",
         }
     }
 
@@ -104,11 +92,6 @@ impl Builtin {
                 let rounded = n.round(precision.scale().into(), RoundingMode::HalfUp);
                 rounded.filter(|number| precision.holds(number))?.into()
             }
-            (Self::Scale(precision), [Int(units)]) => {
-                Numeric(format!("{units}e-{}", precision.scale()).parse().ok()?)
-            }
-            (Self::RegisterGain, &[Int(rank)]) => Int(sketch::gain(rank)),
-            (Self::Estimate, &[Int(written), Int(gains)]) => Int(sketch::estimate(written, gains)?),
             _ => return None,
         })
     }

@@ -71,8 +71,6 @@ pub enum EditError {
         "a row of `{table}` may take 64 KB: keep large data elsewhere, and its address in the row"
     )]
     RowTooLarge { table: String },
-    #[error("cannot write `{table}` so: {problem}")]
-    Compound { table: String, problem: String },
 }
 
 impl Edit {

@@ -235,11 +235,6 @@ impl Tally {
 
     /// The keys with their levels, in order, from the one with which `start` begins.
     pub fn levels_from(&self, start: &[Value]) -> impl Iterator<Item = (&Key, Level)> + use<'_> {
-        self.keys_from(start).map(|key| (key, self.level(key)))
-    }
-
-    /// The same keys alone.
-    pub fn keys_from(&self, start: &[Value]) -> impl Iterator<Item = &Key> + use<'_> {
         let key = Key::new(start.iter().take(self.key_len).cloned());
         let order = self.order.get_or_init(|| {
             let mut order = PackedMap::new();
@@ -247,7 +242,7 @@ impl Tally {
             risen.for_each(|key| _ = order.get_or_insert(key, ()));
             order
         });
-        order.starting_at(&key).map(|(key, ())| key)
+        order.starting_at(&key).map(|(key, ())| (key, self.level(key)))
     }
 
     /// The rows, in order, from the key with which `start` begins.

@@ -56,9 +56,6 @@ pub(crate) struct Limit {
     /// If there is one, `past_value` says that equality passes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub factor: Option<Factor>,
-    /// If the value is a `NUMERIC`: in which of its decimals the counter counts.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    scale: Option<u8>,
 }
 
 /// What the count is multiplied by, as in `count * price < budget`.
@@ -160,12 +157,8 @@ impl<'a> GatePlan<'a> {
 impl Limit {
     /// The least count at which the answer is not what it is for lower ones. None for a null.
     pub fn threshold(&self, row: &[Value]) -> Option<u64> {
-        let value = match (self.value.eval(row), self.scale) {
-            // Between two counts, the answer changes at the greater.
-            (Value::Numeric(number), Some(scale)) => number.units(scale, !self.past_value),
-            (value, _) => value.as_int()?.into(),
-        };
-        let past = i128::from(self.past_value);
+        let (value, past) =
+            (i128::from(self.value.eval(row).as_int()?), i128::from(self.past_value));
         let Some(Factor { value: factor, is_less }) = &self.factor else {
             return Some(u64::try_from(value + past).unwrap_or(0));
         };
@@ -210,15 +203,15 @@ impl Limit {
         let is_known = |expr: &Expr| !reads(expr, count) && !expr.reads_today();
         let value = is_known(value).then(|| Expr::clone(value))?;
         let Expr::Binary(BinaryOp::Mul, a, b) = &**counted else {
-            let ((counted, scale), past_value) = (counted.units(), is_less == or_equal);
-            let limit = Self { value, past_value, open_below: is_less, factor: None, scale };
+            let limit =
+                Self { value, past_value: is_less == or_equal, open_below: is_less, factor: None };
             return (counted.as_column() == Some(count)).then(|| vec![limit]);
         };
         let (_, factor) = [(a, b), (b, a)]
             .into_iter()
             .find(|(it, factor)| it.as_column() == Some(count) && is_known(factor))?;
         let factor = Some(Factor { value: Expr::clone(factor), is_less });
-        let closing = Self { value, past_value: or_equal, open_below: true, factor, scale: None };
+        let closing = Self { value, past_value: or_equal, open_below: true, factor };
         Some(vec![Self { open_below: false, ..closing.clone() }, closing])
     }
 }

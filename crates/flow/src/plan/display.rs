@@ -74,11 +74,7 @@ impl Plan {
             Self::Top { order, limit, .. } => {
                 format!("Top {limit} by [{}]", SortKey::show_list(order, &names))
             }
-            Self::Union { .. } => {
-                let pairs = inputs[0].names.iter().zip(&inputs[1].names);
-                let named = pairs.map(|(left, right)| if left == "{NULL}" { right } else { left });
-                return ("Union".into(), named.cloned().collect());
-            }
+            Self::Union { .. } => return ("Union".into(), inputs[0].names.clone()),
             Self::Intersect { .. } => return ("Intersect".into(), inputs[0].names.clone()),
             Self::Fold { group, aggregates, .. } => {
                 let results: Vec<_> = aggregates.iter().map(|a| a.show(&names)).collect();

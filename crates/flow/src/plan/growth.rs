@@ -7,8 +7,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Aggregate, App, BinaryOp, Builtin, Definition, Expr, Function, Plan, Relation, RelationId,
-    TallyKind, Value, plan::Keys,
+    Aggregate, App, BinaryOp, Definition, Expr, Plan, Relation, RelationId, TallyKind, plan::Keys,
 };
 
 /// How a value may move. One that rises or falls may start as null, and is then never null again.
@@ -74,7 +73,7 @@ impl Plan {
                 condition.iter().all(|condition| stays_true(condition, &row)).then_some(())?;
             }
             Self::Union { .. } => {
-                let either = |(a, b): (&Trend, &Trend)| a.or(*b);
+                let either = |(a, b): (&Trend, &Trend)| if a == b { *a } else { Trend::Any };
                 row = inputs[0].iter().zip(&inputs[1]).map(either).collect();
             }
             Self::Intersect { .. } => {
@@ -98,33 +97,8 @@ impl Trend {
                 && !expr.reads_today()
                 && expr.subqueries().is_empty()
         };
-        let of_all =
-            |all: &[Expr]| all.iter().map(|it| Self::of(it, row)).fold(Self::Fixed, Self::or);
-        match expr {
-            Expr::Column(at) => row[*at],
-            _ if is_fixed() => Self::Fixed,
-            Expr::Call(Function::Builtin(Builtin::Scale(_)), units) => Self::of(&units[0], row),
-            Expr::Call(Function::Builtin(Builtin::RegisterGain | Builtin::Estimate), all)
-                if of_all(all) == Self::Rises =>
-            {
-                Self::Counts
-            }
-            Expr::Call(Function::Greatest, all) if of_all(all) == Self::Rises => {
-                let has_floor = all.iter().any(|it| matches!(it, Expr::Literal(Value::Int(0..))));
-                if has_floor { Self::Counts } else { Self::Rises }
-            }
-            _ => Self::Any,
-        }
-    }
-
-    /// That of a value which has one trend or the other.
-    fn or(self, other: Self) -> Self {
-        match (self, other) {
-            _ if self == other => self,
-            (Self::Fixed | Self::Falls, Self::Fixed | Self::Falls) => Self::Falls,
-            (Self::Any | Self::Falls, _) | (_, Self::Any | Self::Falls) => Self::Any,
-            _ => Self::Rises,
-        }
+        expr.as_column()
+            .map_or_else(|| if is_fixed() { Self::Fixed } else { Self::Any }, |at| row[at])
     }
 
     fn of_tally(tally: &Relation) -> Self {

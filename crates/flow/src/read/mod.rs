@@ -3,7 +3,6 @@
 mod bookmark;
 mod census;
 mod changes;
-mod parts;
 mod product;
 mod rows;
 mod sorted;
@@ -12,7 +11,6 @@ mod watches;
 pub use bookmark::Bookmark;
 pub(crate) use census::{Census, hash_row};
 pub use changes::{Changes, Step};
-pub(crate) use parts::{Counts, Parts};
 pub use rows::Rows;
 pub(crate) use sorted::Sorted;
 pub(crate) use watches::{Form, Watches};

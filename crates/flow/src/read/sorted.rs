@@ -1,8 +1,8 @@
-//! The places in which rows are kept, behind one way of seeking.
+//! The three places in which rows are kept, behind one way of seeking.
 
 use driftwood_lattice::table::Table;
 
-use super::{Census, Parts, hash_row};
+use super::Census;
 use crate::{
     Relation, Row, Value,
     inputs::{tallies::Tally, visible},
@@ -22,7 +22,6 @@ pub(crate) enum Sorted<'a> {
         census: Option<&'a Census>,
     },
     Tally(&'a Tally),
-    Parts(Parts<'a>),
     /// With the length of its key.
     Output(&'a Output, usize),
     /// No rows, in place of those of a view that cannot be worked out.
@@ -34,7 +33,6 @@ impl<'a> Sorted<'a> {
         match self {
             Self::Table { census, .. } => census.map_or(0, Census::len),
             Self::Tally(tally) => tally.len(),
-            Self::Parts(parts) => parts.len(),
             Self::Output(output, _) => output.census().len(),
             Self::Withheld => 0,
         }
@@ -47,7 +45,6 @@ impl<'a> Sorted<'a> {
                 relation.unique_key_len().unwrap_or(relation.columns.len())
             }
             Self::Tally(tally) => tally.key_len(),
-            Self::Parts(parts) => parts.compound.row.key_len,
             Self::Output(_, key_len) => key_len,
             Self::Withheld => 0,
         }
@@ -58,7 +55,6 @@ impl<'a> Sorted<'a> {
         match self {
             Self::Table { census, .. } => census.map_or(0, |census| census.hash(|| self.iter())),
             Self::Tally(tally) => tally.hash(),
-            Self::Parts(_) => self.iter().map(|row| hash_row(&*row)).fold(0, u64::wrapping_add),
             Self::Output(output, _) => output.census().hash(|| self.iter()),
             Self::Withheld => 0,
         }
@@ -89,7 +85,6 @@ impl<'a> Sorted<'a> {
                 Box::new(visible::rows_from(table, relation, start))
             }
             Self::Tally(tally) => Box::new(tally.rows_from(start)),
-            Self::Parts(parts) => Box::new(parts.rows_from(start)),
             Self::Output(output, _) => Box::new(output.rows_from(start)),
             Self::Withheld => Box::new(std::iter::empty()),
         }

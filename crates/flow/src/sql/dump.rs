@@ -177,7 +177,9 @@ pub(super) fn type_advice(name: &str) -> Option<&'static str> {
         }
         "TIME" | "INTERVAL" => "keep it as a BIGINT, such as milliseconds",
         "JSON" | "JSONB" | "CHAR" | "CHARACTER" | "XML" | "INET" => "keep it as TEXT",
-        "HLL" => "write APPROX_DISTINCT, as the only column after the key",
+        "APPROX_DISTINCT" | "HLL" => {
+            "count the keys of a GROW ONLY SET, or of a sample: see docs/building/recipes.md"
+        }
         "BOUNDED_COUNTER" => {
             "there is no hard bound: devices that are offline can pass any cap together, so leave a margin"
         }

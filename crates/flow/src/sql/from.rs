@@ -16,10 +16,7 @@ use super::{
     scope::{Scope, resolve},
     statement::name_of,
 };
-use crate::{
-    BinaryOp, Expr, Function, Part, PartKind, Plan, Relation, RelationId, TallyKind, Value,
-    expr::Domain,
-};
+use crate::{BinaryOp, Expr, Function, Plan, Relation, RelationId, TallyKind, expr::Domain};
 
 const WHOLE_KEY: &str = "give the tally's whole key, or LEFT JOIN a subquery of it, as in \
                          (SELECT key, SUM(count) AS count FROM tally GROUP BY key)";
@@ -72,10 +69,6 @@ impl Binder<'_> {
     fn find(&self, name: &ObjectName) -> Outcome<RelationId> {
         let ident = plain_name(name)?;
         let name = name_of(ident);
-        // A compound that is only exported has no view.
-        self.app
-            .compound(&name)
-            .map_or(Ok(()), |it| it.row.check_live().map_err(Fault::at(ident)))?;
         let found = self.app.find(&name);
         found.filter(|&id| (self.may_read)(id)).ok_or_else(|| {
             Fault::unknown("table or view", &name, self.declared.iter().map(String::as_str))
@@ -150,41 +143,24 @@ impl Binder<'_> {
 
         let (input, width, left) = (scope.plan.clone(), scope.row.len(), scope.bindings.len());
         let conditions = self.pair_up(scope, table, on)?;
-        let Some(parts) = id.and_then(|id| self.looked_up(id)) else {
+        let Some((id, kind)) = id.and_then(|id| Some((id, self.app[id].tally_kind()?))) else {
             scope.plan = input.left_join(scope.plan.inputs()[1].clone(), conditions);
             scope.row[width..].iter_mut().for_each(|padded| padded.nullable = true);
             return Ok(());
         };
-        let tally = &self.app[parts[0].tally];
-        let key = lookup_key(tally, width, &conditions).map_err(Fault::within(on))?;
-        let levels = || (width..).map(Expr::Column).zip(&parts);
-        let is_written = levels().map(|(level, part)| is_written(part.kind.tally_kind(), level));
-        let is_written = is_written.reduce(|a, b| Expr::binary(BinaryOp::Or, a, b));
-        let key_columns = key.iter().map(|part| {
-            let arms = is_written.iter().cloned().chain([part.clone(), Expr::Literal(Value::Null)]);
-            Expr::Call(Function::Case, arms.collect())
-        });
-        let values = levels().map(|(level, part)| part.kind.value(level));
-        for (binding, column) in scope.bindings[left..].iter_mut().zip(key_columns.chain(values)) {
+        let key = lookup_key(&self.app[id], width, &conditions).map_err(Fault::within(on))?;
+        let value = Expr::Column(width);
+        let key_columns = key.iter().map(|part| if_written(kind, &value, part));
+        for (binding, column) in
+            scope.bindings[left..].iter_mut().zip(key_columns.chain([value.clone()]))
+        {
             column.terms()?;
             binding.value = column;
         }
-        scope.plan = parts.iter().fold(input, |plan, part| plan.lookup(part.tally, key.clone()));
+        scope.plan = input.lookup(id, key);
         scope.row.truncate(width);
-        let domain = |part: &Part| self.app[part.tally].lookup_domain(part.kind.tally_kind());
-        scope.row.extend(parts.iter().map(domain));
+        scope.row.push(self.app[id].lookup_domain(kind));
         Ok(())
-    }
-
-    /// The tallies that a left join of `relation` looks up, unless it is an ordinary one.
-    fn looked_up(&self, relation: RelationId) -> Option<Vec<Part>> {
-        match self.app.compound(&self.app[relation].name) {
-            Some(it) => it.parts[0].kind.is_level().then(|| it.parts.clone()),
-            None => {
-                let kind = PartKind::Plain(self.app[relation].tally_kind()?);
-                Some(vec![Part { tally: relation, kind }])
-            }
-        }
     }
 }
 
@@ -244,7 +220,9 @@ fn lookup_key(tally: &Relation, width: usize, conditions: &[Expr]) -> Outcome<Ve
     given.collect()
 }
 
-/// A looked-up tally's key columns are null, as SQL would have it, while its `value` is where it began, and once its day has closed.
-fn is_written(kind: TallyKind, value: Expr) -> Expr {
-    Expr::Call(Function::IsWritten, vec![value, Expr::Literal(kind.value(Default::default()))])
+/// A key column of a looked-up tally: null, as SQL would have it, while the value is where it began, and once its day has closed.
+fn if_written(kind: TallyKind, value: &Expr, key: &Expr) -> Expr {
+    let unwritten = Expr::Literal(kind.value(Default::default()));
+    let is_written = Expr::Call(Function::IsWritten, vec![value.clone(), unwritten]);
+    Expr::Call(Function::Case, vec![is_written, key.clone(), Expr::Literal(Default::default())])
 }

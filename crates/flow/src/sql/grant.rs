@@ -9,10 +9,9 @@ use super::{
     Fault, Outcome,
     statement::{Statement, name_of},
 };
-use crate::{App, Compound, Definition, Draft, Limits, Part, RelationId, Right};
+use crate::{App, Definition, Draft, Limits, RelationId, Right};
 
 /// A grant, as written.
-#[derive(Clone)]
 pub(super) struct Grant {
     privileges: Vec<Privilege>,
     relations: Vec<Ident>,
@@ -73,16 +72,33 @@ impl Grant {
     pub fn apply(&self, draft: &mut Draft) -> Outcome<()> {
         let mut limits_apply = false;
         for relation in &self.relations {
-            let name = name_of(relation);
-            let Some(Compound { parts, view, .. }) = draft.app().compound(&name).cloned() else {
-                limits_apply |= self.apply_to(draft, relation, find(draft.app(), relation)?, 1)?;
-                continue;
-            };
-            let mut on_view = self.clone();
-            on_view.privileges.retain(|it| *it != Privilege::Insert);
-            view.iter().try_for_each(|&id| on_view.apply_to(draft, relation, id, 1).map(drop))?;
-            for Part { tally, kind } in parts {
-                limits_apply |= self.apply_to(draft, relation, tally, kind.unit())?;
+            let id = find(draft.app(), relation)?;
+            let definition = &draft.app()[id].definition;
+            let all = self.privileges.contains(&Privilege::All);
+            let reads =
+                all && draft.app()[id].is_live() || self.privileges.contains(&Privilege::Select);
+            let writes = self.privileges.contains(&Privilege::Insert)
+                || all && !matches!(definition, Definition::View(_));
+            let is_device_table = draft.app()[id].is_device_table();
+            limits_apply |=
+                writes && (is_device_table || matches!(definition, Definition::Tally(_)));
+            let is_view = matches!(definition, Definition::View(_));
+            if let Some(span) = self.unmatched.filter(|_| !is_view) {
+                let message =
+                    format!("`{}` is no view, so it has no unmatched rows", name_of(relation));
+                return Err(Fault::new(message, "grant it in a statement of its own").or_at(span));
+            }
+            for role in self.roles.iter().map(name_of) {
+                if self.unmatched.is_some() {
+                    draft.grant_unmatched(&role, id);
+                }
+                // Rows are large, and `ALL` is the usual grant on them. So only an operator's has no limits.
+                let is_limited = is_device_table && role != "operator";
+                let limits = if is_limited { self.row_limits } else { self.limits };
+                let rights = [reads.then_some(Right::Read), writes.then_some(Right::Write(limits))];
+                for right in rights.into_iter().flatten() {
+                    draft.grant(&role, id, right).map_err(Fault::at(relation))?;
+                }
             }
         }
         match self.with {
@@ -93,45 +109,6 @@ impl Grant {
             }
             _ => Ok(()),
         }
-    }
-
-    /// Says whether limits apply to `id`, in whose own terms an amount of 1 is `unit`.
-    fn apply_to(
-        &self,
-        draft: &mut Draft,
-        relation: &Ident,
-        id: RelationId,
-        unit: u64,
-    ) -> Outcome<bool> {
-        let definition = &draft.app()[id].definition;
-        let all = self.privileges.contains(&Privilege::All);
-        let reads =
-            all && draft.app()[id].is_live() || self.privileges.contains(&Privilege::Select);
-        let writes = self.privileges.contains(&Privilege::Insert)
-            || all && !matches!(definition, Definition::View(_));
-        let is_device_table = draft.app()[id].is_device_table();
-        let limits_apply =
-            writes && (is_device_table || matches!(definition, Definition::Tally(_)));
-        let is_view = matches!(definition, Definition::View(_));
-        if let Some(span) = self.unmatched.filter(|_| !is_view) {
-            let message =
-                format!("`{}` is no view, so it has no unmatched rows", name_of(relation));
-            return Err(Fault::new(message, "grant it in a statement of its own").or_at(span));
-        }
-        for role in self.roles.iter().map(name_of) {
-            if self.unmatched.is_some() {
-                draft.grant_unmatched(&role, id);
-            }
-            // Rows are large, and `ALL` is the usual grant on them. So only an operator's has no limits.
-            let is_limited = is_device_table && role != "operator";
-            let limits = if is_limited { self.row_limits } else { self.limits };
-            let limits = Limits { amount: limits.amount.saturating_mul(unit), ..limits };
-            let rights = [reads.then_some(Right::Read), writes.then_some(Right::Write(limits))];
-            for right in rights.into_iter().flatten() {
-                draft.grant(&role, id, right).map_err(Fault::at(relation))?;
-            }
-        }
-        Ok(limits_apply)
     }
 }
 

@@ -88,19 +88,8 @@ impl Policy {
 
     /// Adds it to `app`, which must have all its grants.
     pub fn apply(&self, app: &mut App) -> Outcome<()> {
-        self.variables(app)?.into_iter().try_for_each(|relation| self.apply_to(app, relation))
-    }
-
-    /// The relation that it names, or each part of that.
-    fn variables(&self, app: &App) -> Outcome<Vec<RelationId>> {
-        match app.compound(&name_of(&self.relation)) {
-            Some(compound) => Ok(compound.parts.iter().map(|part| part.tally).collect()),
-            None => Ok(vec![find(app, &self.relation)?]),
-        }
-    }
-
-    fn apply_to(&self, app: &mut App, relation: RelationId) -> Outcome<()> {
-        let (table, name) = (name_of(&self.relation), name_of(&self.name));
+        let (relation, name) = (find(app, &self.relation)?, name_of(&self.name));
+        let table = &app[relation].name;
         if app[relation].is_view() {
             let fault = Fault::new(format!("`{table}` is a view, which nobody writes"), READS_HELP);
             return Err(fault.or_at(self.relation.span));
@@ -152,11 +141,7 @@ impl Policy {
     /// Has it confine reads, once all policies are applied. Refuses a restrictive one that stands alone,
     /// under which PostgreSQL would allow nothing at all.
     pub fn check_among_all(&self, app: &mut App) -> Outcome<()> {
-        self.variables(app)?.into_iter().try_for_each(|relation| self.check_on(app, relation))
-    }
-
-    fn check_on(&self, app: &mut App, relation: RelationId) -> Outcome<()> {
-        let name = name_of(&self.name);
+        let (relation, name) = (find(app, &self.relation)?, name_of(&self.name));
         let first = app.policies.iter().find(|it| it.relation == relation && it.is_for_reads);
         if first.is_some_and(|it| it.name == name) {
             app.plan_feed(relation).map_err(Fault::at(&self.name))?;
@@ -178,7 +163,7 @@ impl Policy {
     }
 
     fn bind(&self, written: &ast::Expr, app: &App, id: RelationId) -> Outcome<Expr> {
-        let relation = app.written(&name_of(&self.relation)).expect("it has been found");
+        let relation = &app[id];
         let columns = relation.columns.iter();
         let rows = Rows {
             plan: Plan::Scan(id).into(),

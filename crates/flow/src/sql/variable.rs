@@ -13,8 +13,7 @@ use super::{
     statement::{Statement, name_of},
 };
 use crate::{
-    AppError, Column, Concurrent, Draft, Export, Generated, Merge, PartKind, Precision, Retention,
-    TallyKind, Type,
+    Column, Concurrent, Draft, Export, Generated, Merge, Precision, Retention, TallyKind, Type,
 };
 
 const TALLIES: &[(&str, TallyKind)] = &[
@@ -24,8 +23,6 @@ const TALLIES: &[(&str, TallyKind)] = &[
     ("MAXIMUM", TallyKind::Max),
     ("MINIMUM", TallyKind::Min),
 ];
-
-const DISTINCT: &str = "APPROX_DISTINCT";
 
 const OPENINGS: &[(&str, Option<TallyKind>)] = &[
     ("CREATE TABLE", None),
@@ -61,7 +58,7 @@ struct Field {
     column: Column,
     /// Whether it says `NULL`, `NOT NULL` or neither.
     nullable: Option<bool>,
-    tally: Option<PartKind>,
+    tally: Option<TallyKind>,
 }
 
 /// The type with this name, for `CAST`.
@@ -120,7 +117,13 @@ impl Variable {
             return self.set_key(statement.closed_list(Statement::name)?);
         }
         let name = statement.name()?;
-        let (column, tally) = parse_type(statement, &name_of(&name))?;
+        let (ty, tally) = parse_type(statement)?;
+        if tally.is_some() && statement.next() == &Token::LParen {
+            let help = "count whole units, such as millionths, and divide in a view: see docs/building/recipes.md";
+            return Err(Fault::unsupported("a tally with decimals", help).or_at(statement.span()));
+        }
+        let precision = parse_precision(statement, ty)?;
+        let column = Column { precision, ..Column::new(&name_of(&name), ty) };
         let mut field = Field { name, column, nullable: None, tally };
         let mut seen = Vec::new();
         while !matches!(statement.next(), Token::Comma | Token::RParen | Token::EOF) {
@@ -158,9 +161,6 @@ impl Variable {
             field.column.default = default_value(&default, field.column.ty, &statement.misreadings)
                 .map_err(Fault::at(&field.name))?;
             Ok("DEFAULT")
-        } else if field.tally.is_none() && statement.eat("ONCE") {
-            field.tally = Some(PartKind::Once);
-            Ok("ONCE")
         } else if statement.eat("MERGE") {
             let merge = statement.choose(&[("MAX", Merge::Max), ("MIN", Merge::Min)]);
             field.column.merge = merge.ok_or_else(|| statement.expected("MAX or MIN"))?;
@@ -191,7 +191,7 @@ impl Variable {
 
     pub fn declare(&self, draft: &mut Draft) -> Outcome<()> {
         let key_len = self.key_len()?;
-        let tally = self.tally_kinds(key_len)?;
+        let tally = self.tally_kind(key_len)?;
         let columns = self.fields.iter().enumerate().map(|(index, field)| Column {
             nullable: field.nullable.unwrap_or(index >= key_len && tally.is_none()),
             ..field.column.clone()
@@ -199,7 +199,7 @@ impl Variable {
         let (name, columns) = (name_of(&self.name), columns.collect());
         let is_for_devices = self.is_local || self.options.is_for_devices == Some(true);
         let export = self.options.export.unwrap_or(Export::Never);
-        let declared = match (tally.as_deref(), self.keep_all) {
+        let declared = match (tally, self.keep_all) {
             _ if self.options.is_for_devices.is_some() && (tally.is_some() || self.is_local) => {
                 let message =
                     format!("`{name}` is a tally or local, so devices write it in any case");
@@ -209,13 +209,7 @@ impl Variable {
                 let message = "a tally merges its writes, so they never conflict";
                 return Err(Fault::new(message, "remove ON CONFLICT KEEP ALL").or_at(span));
             }
-            (Some(&[PartKind::Plain(kind)]), None) => {
-                draft.tally_with(&name, columns, kind, export, self.retention()?)
-            }
-            (Some(kinds), None) => {
-                let declared = draft.compound(&name, columns, kinds, export, self.retention()?);
-                return declared.map_err(|error| self.place(error));
-            }
+            (Some(kind), None) => draft.tally_with(&name, columns, kind, export, self.retention()?),
             (None, Some(span)) if is_for_devices => {
                 let message = "in a table that devices write, the later of two inserts wins";
                 return Err(Fault::new(message, "remove ON CONFLICT KEEP ALL").or_at(span));
@@ -243,13 +237,8 @@ impl Variable {
             (None, Some(_)) => draft.table(&name, columns, key_len, Concurrent::KeepAll),
             (None, None) => draft.table(&name, columns, key_len, Concurrent::PickOne),
         };
-        declared.map(drop).map_err(|error| self.place(error))
-    }
-
-    /// A compound's view or part may have one more column, which comes of its last field.
-    fn place(&self, error: AppError) -> Fault {
-        let fields = self.fields.iter().chain(self.fields.last());
-        Fault::among(error, &Vec::from_iter(fields.map(|field| field.name.span)))
+        let spans: Vec<_> = self.fields.iter().map(|field| field.name.span).collect();
+        declared.map(drop).map_err(|error| Fault::among(error, &spans))
     }
 
     fn retention(&self) -> Outcome<Retention> {
@@ -296,22 +285,23 @@ impl Variable {
         Ok(key.len())
     }
 
-    /// If this is a tally: the kind of its set, or of each value after its key.
-    fn tally_kinds(&self, key_len: usize) -> Outcome<Option<Vec<PartKind>>> {
-        let values = self.fields.iter().filter_map(|field| field.tally);
-        let kinds = self.set.map_or_else(|| values.collect(), |set| vec![PartKind::Plain(set)]);
+    /// The kind of tally, if this is one. A tally is its key and, unless it is a set, one value.
+    fn tally_kind(&self, key_len: usize) -> Outcome<Option<TallyKind>> {
+        let value = self.fields.iter().position(|field| field.tally.is_some());
+        let Some(kind) = self.set.or(value.and_then(|index| self.fields[index].tally)) else {
+            return Ok(None);
+        };
         let is_misplaced = |(index, field): &(usize, &Field)| {
             let is_value = field.tally.is_some();
-            if *index < key_len { is_value } else { self.set.is_some() || !is_value }
+            if *index < key_len { is_value } else { kind.is_set() || value != Some(*index) }
         };
-        let misplaced = self.fields.iter().enumerate().find(is_misplaced);
-        let Some((_, field)) = misplaced.filter(|_| !kinds.is_empty()) else {
-            return Ok((!kinds.is_empty()).then_some(kinds));
+        let Some((_, field)) = self.fields.iter().enumerate().find(is_misplaced) else {
+            return Ok(Some(kind));
         };
-        let help = if self.set.is_some() {
+        let help = if kind.is_set() {
             "a set has only plain columns, and they are all its key"
         } else {
-            "a tally is a PRIMARY KEY of plain columns, then values such as a COUNTER: put the rest in another table"
+            "a tally is a PRIMARY KEY of plain columns, then one value: put the rest in another table, or the kind of count in the key"
         };
         let message = format!("column `{}` does not fit in this tally", field.column.name);
         Err(Fault::new(message, help).or_at(field.name.span))
@@ -345,26 +335,16 @@ fn parse_default(statement: &mut Statement, ty: Type) -> Outcome<ast::Expr> {
     Ok(ast::Expr::Cast { kind, expr: operand.into(), data_type, format: None })
 }
 
-/// The column `name`, and its kind if its type is that of a tally's value.
-fn parse_type(statement: &mut Statement, name: &str) -> Outcome<(Column, Option<PartKind>)> {
-    if statement.eat(DISTINCT) {
-        return Ok((Column::new(name, Type::Text), Some(PartKind::Distinct)));
+fn parse_type(statement: &mut Statement) -> Outcome<(Type, Option<TallyKind>)> {
+    if let Some(kind) = statement.choose(TALLIES) {
+        return Ok((if kind == TallyKind::Flag { Type::Bool } else { Type::Int }, Some(kind)));
     }
-    let tally = statement.choose(TALLIES);
-    let ty = match tally {
-        Some(TallyKind::Flag) => Some(Type::Bool),
-        Some(_) if statement.next() == &Token::LParen => Some(Type::Numeric),
-        Some(_) => Some(Type::Int),
-        None => statement.choose(&Vec::from_iter(spellings())),
-    };
-    let Some(ty) = ty else {
+    let Some(ty) = statement.choose(&Vec::from_iter(spellings())) else {
         let Token::Word(word) = statement.next() else { return Err(statement.expected("a type")) };
-        let known = usual_types().chain(TALLIES.iter().map(|(name, _)| *name)).chain([DISTINCT]);
+        let known = usual_types().chain(TALLIES.iter().map(|(name, _)| *name));
         return Err(unknown_type(&word.value, known).or_at(statement.span()));
     };
-    let precision = parse_precision(statement, ty)?;
-    let kind = |kind| precision.map_or(PartKind::Plain(kind), |it| PartKind::Decimal(kind, it));
-    Ok((Column { precision, ..Column::new(name, ty) }, tally.map(kind)))
+    Ok((ty, None))
 }
 
 fn parse_precision(statement: &mut Statement, ty: Type) -> Outcome<Option<Precision>> {

@@ -57,14 +57,6 @@ impl Numeric {
         Self::from_big(&self.big().with_scale_round(scale, mode))
     }
 
-    /// The number in units of its decimal number `scale`, rounded down or up. It stops at 2^63 either way.
-    pub(crate) fn units(&self, scale: u8, rounds_up: bool) -> i128 {
-        let mode = if rounds_up { RoundingMode::Ceiling } else { RoundingMode::Floor };
-        let (units, _) = self.big().with_scale_round(scale.into(), mode).into_bigint_and_scale();
-        let most = 1i128 << 63;
-        units.clamp((-most).into(), most.into()).try_into().expect("it has been clamped")
-    }
-
     /// The quotient, rounded where PostgreSQL rounds it: after at least 16 significant digits,
     /// and no fewer decimals than either operand has.
     pub(crate) fn divide(&self, divisor: &Self) -> Option<Self> {

@@ -105,9 +105,7 @@ impl Cut {
             let has_factor = |limits: &mut Vec<Limit>| limits.iter().any(|it| it.factor.is_some());
             is_wider |= lookup.limits.take_if(has_factor).is_some();
         }
-        let is_later = app.has_later_sql(relation)
-            || app.variables_of(relation).into_iter().any(|id| app.compound_of(id).is_some());
-        (is_wider && !is_later).then_some(cut)
+        (is_wider && !app.has_later_sql(relation)).then_some(cut)
     }
 
     pub fn reads_tally(&self, tally: RelationId) -> bool {

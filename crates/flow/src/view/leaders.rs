@@ -98,8 +98,7 @@ impl Ranking {
         let only_gains = deciding.is_none_or(|key| {
             let column = &columns[key.column];
             is_fixed(column)
-                || *column.units().0 == Expr::Column(value)
-                    && key.is_descending == (kind != TallyKind::Min)
+                || *column == Expr::Column(value) && key.is_descending == (kind != TallyKind::Min)
         });
         // Two keys that came to give one row would make room for a key that has not risen.
         let keeps_keys = limit == 1 || {

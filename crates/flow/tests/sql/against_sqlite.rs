@@ -56,58 +56,20 @@ fn random_views_with_limits_and_absence_agree_with_sqlite() {
     assert!(with_rows > sizes.len() / 3, "too few of the views test anything");
 }
 
-/// To SQLite, `stats` and `firsts` are tables.
-#[test]
-fn random_views_of_compound_tallies_agree_with_sqlite() {
-    let variables = compile(&format!(
-        "{SCHEMA} CREATE TABLE stats (id BIGINT PRIMARY KEY, a BIGINT NOT NULL, b BIGINT);
-         CREATE TABLE firsts (id BIGINT PRIMARY KEY, tag TEXT NOT NULL);"
-    ));
-    let file = format!(
-        "{SCHEMA} CREATE TABLE two (id BIGINT PRIMARY KEY, a COUNTER, b MAXIMUM);
-         CREATE TABLE bound (id BIGINT PRIMARY KEY, tag TEXT ONCE);
-         CREATE VIEW stats AS SELECT * FROM two; CREATE VIEW firsts AS SELECT id, tag FROM bound;"
-    );
-    let check = |seed| {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let mut data = Vec::from_iter(variables.relations().map(|it| random_rows(it.1, &mut rng)));
-        let sqlite = load_sqlite(&variables, &data);
-        let mut queries = Queries::new(rng, &variables);
-        queries.relations.extend_from_within(6..);
-        // After the rows of `two.a` come those of `two.b`, and none for the view `two`.
-        let offers = data[6].iter().filter(|row| row[2] != Value::Null);
-        let offers = offers.map(|row| Row::new([row[0].clone(), row[2].clone()])).collect();
-        data.splice(7..7, [offers, Vec::new()]);
-        check_views(seed, file.clone(), &data, &sqlite, queries, Queries::query)
-    };
-    let sizes: Vec<_> = (0..APPLICATIONS / 5).flat_map(check).collect();
-    let with_rows = sizes.iter().filter(|rows| **rows > 0).count();
-    assert!(with_rows > sizes.len() / 3, "too few of the views test anything");
-}
-
 /// Returns how many rows each view had.
 fn check_application(seed: u64, query: fn(&mut Queries) -> Source) -> Vec<usize> {
     let mut rng = StdRng::seed_from_u64(seed);
     let variables = compile(SCHEMA);
     let data: Vec<_> = variables.relations().map(|(_, each)| random_rows(each, &mut rng)).collect();
     let sqlite = load_sqlite(&variables, &data);
-    check_views(seed, SCHEMA.into(), &data, &sqlite, Queries::new(rng, &variables), query)
-}
+    let mut queries = Queries::new(rng, &variables);
 
-fn check_views(
-    seed: u64,
-    mut file: String,
-    data: &[Vec<Row>],
-    sqlite: &Connection,
-    mut queries: Queries,
-    query: fn(&mut Queries) -> Source,
-) -> Vec<usize> {
-    let mut expected = Vec::new();
+    let (mut file, mut expected) = (SCHEMA.to_string(), Vec::new());
     for name in (0..VIEWS_EACH).map(|index| format!("v{index}")) {
         queries.budget = 4;
         let query = query(&mut queries);
         file += &format!("CREATE VIEW {name} AS {};\n", query.sql);
-        let rows = ask_sqlite(sqlite, &name, &query);
+        let rows = ask_sqlite(&sqlite, &name, &query);
         if (1..10).contains(&rows.len()) {
             queries.relations.push(Source { sql: name.clone(), ..query });
         }
@@ -115,7 +77,7 @@ fn check_views(
     }
 
     let app = Arc::new(compile(&file));
-    let mut replica = load_replica(&app, data);
+    let mut replica = load_replica(&app, &data);
     for (name, rows) in &expected {
         let context = || format!("seed {seed}, {name}\n{file}\n{}", explain(&app, name));
         let view = app.find(name).unwrap();

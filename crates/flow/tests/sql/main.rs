@@ -1,7 +1,6 @@
 //! Everything that makes an application: SQL, the typed API, and the optimiser behind both.
 
 mod against_sqlite;
-mod compounds;
 mod days;
 mod declarations;
 mod drafts;

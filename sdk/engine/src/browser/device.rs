@@ -75,7 +75,7 @@ impl Device {
                 let call = draft(app, state, std::slice::from_ref(&write))?;
                 save(state, &call).await?;
                 let rows = Vec::from_iter(call.inserted_rows().cloned());
-                Ok(Answer::inserted(app, &write.variable, rows))
+                Ok(Answer::rows(app, &write.variable, &rows))
             }
             Call::Undelivered(after) => {
                 let answer = state.transact(Commit::WhenThereIsRoom, |core, disk| {

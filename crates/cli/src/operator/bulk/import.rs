@@ -47,14 +47,9 @@ pub struct Options {
 pub fn run(options: &Options) -> Result<()> {
     let Options { variable, input, format, spelling, changed_only, connection } = options;
     let mut client = connection.client()?;
-    let variable = schema::find(&mut client, variable)?.as_written();
-    let (name, is_compound) = (&variable.name, !variable.insert_columns.is_empty());
-    let is_view = variable.kind == RelationKind::View && !is_compound;
-    ensure!(!is_view, "{name} is a view; import into its variables");
-    ensure!(
-        !(is_compound && *changed_only),
-        "an import merges into {name}, so any row may be a change; leave out --changed-only"
-    );
+    let variable = schema::find(&mut client, variable)?;
+    let name = &variable.name;
+    ensure!(variable.kind != RelationKind::View, "{name} is a view; import into its variables");
     let mut present = changed_only.then(|| Present::read(&mut client, &variable)).transpose()?;
     let (file, progress) = input.open()?;
     let rows: Box<dyn Iterator<Item = _>> = match Format::choose(*format, input.file.as_deref()) {

@@ -3,7 +3,6 @@
 mod layout;
 mod roles;
 mod searches;
-mod slices;
 mod verdicts;
 
 use driftwood_edge::cluster::{Addresses, ClusterFolder};

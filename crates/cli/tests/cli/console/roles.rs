@@ -99,7 +99,7 @@ fn a_sliced_view_says_that_its_rows_are_only_this_tokens() {
     let browser = signed_in(&desk);
     browser.click("nav a[href=\"#data/mine\"]");
     browser.sees("#summary", "0 rows for this token");
-    browser.sees("#slice", "give the claims");
+    browser.sees("#slice", "--claim");
     browser.types("#ask input", "1\n");
     browser.sees("#why", "Not in this token's slice of mine");
 }

@@ -1,1 +1,0 @@
-"""Compound tallies, views that are not monotone, and large writes, under faults."""
