@@ -5,6 +5,7 @@ use std::{path::Path, process::Command};
 use anyhow::{Context, Result, ensure};
 
 use crate::{
+    earlier,
     shell::{self, cargo},
     tools,
 };
@@ -47,6 +48,9 @@ pub fn run(words: &[String]) -> Result<()> {
     shell::run(&mut cargo(BUILD))?;
     let mut cases = Command::new("python3");
     cases.arg(shell::root().join("faults/run")).arg("--bin").arg(shell::target()?.join("release"));
+    if earlier::is_in_history() {
+        earlier::provide(&mut cases)?;
+    }
     shell::run(cases.args(words))
 }
 

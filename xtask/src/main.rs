@@ -3,6 +3,7 @@
 mod api;
 mod check;
 mod demo;
+mod earlier;
 mod faults;
 mod fuzz;
 mod javascript;
@@ -36,6 +37,9 @@ enum Chore {
         #[arg(allow_hyphen_values = true)]
         arguments: Vec<String>,
     },
+    /// Build the earlier releases that the fault cases run, as a step of `test`.
+    #[command(hide = true)]
+    Earlier,
     /// Play the fault cases in faults/ on real processes: all, or those named. Needs root.
     #[command(disable_help_flag = true)]
     Faults {
@@ -90,6 +94,7 @@ fn main() -> ExitCode {
     let outcome = match Chore::parse() {
         Chore::BrowserGame => npm::play_browser_game(),
         Chore::Demo { arguments } => demo::run(&arguments),
+        Chore::Earlier => earlier::build(),
         Chore::Faults { words } => faults::run(&words),
         Chore::Fuzz(options) => fuzz::run(&options),
         Chore::FuzzApi(options) => api::run(&options),

@@ -28,7 +28,7 @@ use self::{
     steps::{Steps, side_by_side},
 };
 use crate::{
-    faults, javascript, python,
+    earlier, faults, javascript, python,
     shell::{self, cargo},
     tools,
 };
@@ -118,6 +118,7 @@ impl Check {
         let mut install = xtask(&[&["install"], &*self.plan.packages].concat())?;
         let mut lint_scripts = xtask(&["lint-scripts"])?;
         let mut npm_package = xtask(&["npm"])?;
+        let mut earlier_releases = xtask(&["earlier"])?;
         let lints = lints()?;
         // The fault cases hear through this pipe which cores the test programs are done with.
         let (returned, returns) = io::pipe()?;
@@ -138,10 +139,15 @@ impl Check {
                 cores::lower_this_thread(Priority::Low);
                 self.step(NPM_PACKAGE, &mut npm_package);
             });
+            let earlier = scope.spawn(move || {
+                !(self.plan.runs(FAULT_CASES) && earlier::is_in_history())
+                    || self.step("earlier releases", &mut earlier_releases)
+            });
             scope.spawn(move || {
                 cores::pin_this_thread(&self.cores);
                 let is_built = self.plan.runs(FAULT_CASES)
                     && self.step("release build", &mut cargo(faults::BUILD));
+                let is_built = earlier.join().expect("a step does not panic") && is_built;
                 self.installed.wait();
                 _ = self.quiet.set(());
                 _ = is_built && self.steps.run_aloud(FAULT_CASES, &mut cases);

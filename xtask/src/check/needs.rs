@@ -8,7 +8,7 @@ use super::{
     DOCUMENTATION, FAULT_CASES, NPM_PACKAGE, SCRIPTS_LINTS,
     programs::{CLI, LAB, POSTGRES, SDK, SERVERS, STORIES, TIMED},
 };
-use crate::{faults, javascript, npm, shell, tools};
+use crate::{earlier, faults, javascript, npm, shell, tools};
 
 /// Those tests of a step whose names contain one of `filters`. With no filter, the whole step.
 #[derive(Clone, Copy)]
@@ -149,6 +149,11 @@ impl Plan {
         let mut lacks = Vec::new();
         for (tests, need) in NEEDS {
             lacks.extend(need.lack()?.map(|lack| (*tests, lack)));
+        }
+        if !earlier::is_in_history() {
+            let cases = Vec::from_iter(earlier::cases()?.into_iter().map(|it| &*it.leak()));
+            let why = "they need a clone with the whole history".into();
+            lacks.push((tests(FAULT_CASES, cases.leak()), Lack::Other(why)));
         }
         let plan = if is_quick { Self::quick() } else { Self::default() };
         Ok(plan.given(lacks, is_ci, driftwood_packages::can_install))
