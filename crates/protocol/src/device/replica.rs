@@ -215,14 +215,6 @@ impl Device {
             if is_local && self.holder().has_closed(tally, &key) {
                 return Err(DeviceError::DayClosed(name()));
             }
-            self.app.check_part(tally, &key, |start| {
-                let own = levels.range((tally, Key::new(start.to_vec()))..).next();
-                own.is_some_and(|((id, key), _)| *id == tally && key.starts_with(start))
-                    || self
-                        .holder()
-                        .known(tally)
-                        .is_some_and(|it| it.with_prefix(start).next().is_some())
-            })?;
             let level = levels.get(&(tally, key.clone())).copied();
             let level = level.unwrap_or_else(|| {
                 let seen = set_lengths::get(disk, &self.app, tally, &key);

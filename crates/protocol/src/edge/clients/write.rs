@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftwood_flow::{Catalog, Edit, Key, Limits, RelationId, TallyKind, TallyOp, Value};
+use driftwood_flow::{Catalog, Edit, Key, Limits, RelationId, TallyKind, TallyOp};
 use driftwood_lattice::{Dot, DotSet, Lane, Lattice, Level};
 
 use super::{
@@ -317,16 +317,6 @@ fn update(
     if !kind.has_room(level.lane(lane).saturating_add(rounding), amount) {
         return Err(Refusal::Invalid(DeviceError::CounterFull(relation.name.clone()).to_string()));
     }
-    // Nor must one tell it that a variable is bound.
-    let is_known = |start: &[Value]| {
-        let own = levels.range(Cell { tally, lane, key: Key::new(start.to_vec()) }..);
-        // The key that is being written is there already, at 0.
-        let own = own.take_while(|it| it.0.tally == tally && it.0.key.starts_with(start));
-        own.map(|it| it.1).any(|&level| level > 0)
-            || state.edits.latest.read(tally).with_prefix(start).next().is_some()
-    };
-    let checked = state.edits.latest.app().check_part(tally, &key, |it| may_read && is_known(it));
-    checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
     levels.insert(cell(lane), kind.combine().apply(level.lane(lane), amount));
     Ok(Update { cell: cell(lane), amount })
 }
