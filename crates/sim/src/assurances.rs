@@ -20,6 +20,7 @@ use super::{
     phones::Phone,
     record::{Effect, Probe, Reading},
     schema::relation,
+    sources::TURN_MAX_MS,
     world::{Call, World},
 };
 
@@ -302,7 +303,9 @@ impl World {
             theirs.is_some_and(|(it, mate)| it.covers(&mine) && !mine.covers(&it.shared_by(mate)))
         };
         let is_sound = |&(mate, since): &(EdgeId, Millis)| {
-            self.is_untroubled((edge, mate), since) && !self.edges[usize::from(mate.0)].disk.is_full
+            self.is_untroubled((edge, mate), since)
+                && !self.may_seem_silent((edge, mate), since)
+                && !self.edges[usize::from(mate.0)].disk.is_full
         };
         let mates = layout.ledgers_of(edge).flat_map(|it| layout.keepers(it)).copied();
         let ahead = Vec::from_iter(mates).into_iter().find(is_ahead);
@@ -337,7 +340,11 @@ impl World {
             node.thawed_at <= debt.since && node.process.as_ref().is_none_or(|it| !it.is_frozen)
         };
         let is_untroubled = |other: EdgeId| self.is_untroubled((edge, other), debt.since);
-        let is_silent = |other: EdgeId| !is_untroubled(other) || !has_had_room(other);
+        let is_silent = |other: EdgeId| {
+            !is_untroubled(other)
+                || !has_had_room(other)
+                || self.may_seem_silent((edge, other), debt.since)
+        };
         let may_do_without = |other: EdgeId| is_first || process.edge.may_catch_up_without(other);
         let shares_ledger = |a, b| layout.ledgers_of(a).any(|l| layout.keepers(l).contains(&b));
         let others = layout.edges().filter(|&other| other != edge);
@@ -383,6 +390,15 @@ impl World {
             || node.troubled_until > 0
             || node.process.as_ref().is_none_or(|it| it.is_frozen)
             || self.network.troubled_until.keys().any(|&(from, _)| from == edge)
+    }
+
+    /// Whether `other` has taken seconds for a turn after `since`, or a queue has held up messages between the two.
+    fn may_seem_silent(&self, (edge, other): (EdgeId, EdgeId), since: Millis) -> bool {
+        let node = &self.edges[usize::from(other.0)];
+        let is_between = |route| route == (edge, other) || route == (other, edge);
+        node.turn_ms + node.commit_ms > TURN_MAX_MS
+            || node.slow_until > since
+            || self.network.delayed_from(is_between, since).is_some()
     }
 
     /// Whether both edges have run, and all their messages have been on time, ever `since`.

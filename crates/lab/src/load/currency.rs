@@ -3,7 +3,7 @@
 //! A sync may end with a busy edge's list, which is not called current. That is no wrong answer,
 //! so without this check a cluster that is never current would pass.
 
-use std::{collections::BTreeMap, fmt::Display, time::Duration};
+use std::{collections::BTreeMap, fmt::Display, ops::Range, time::Duration};
 
 use serde::Serialize;
 
@@ -16,7 +16,9 @@ const SYNCS_MIN: u64 = 5;
 /// The tally of one load.
 #[derive(Default)]
 pub struct Currency {
-    /// When the faults excuse nothing more, from the start of the load. `None` if there are none.
+    /// Each from its start until answers must be fresh again, counted from the start of the load.
+    faults: Vec<Range<Duration>>,
+    /// The end of the last.
     calm_from: Option<Duration>,
     not_current: u64,
     /// Of the syncs that were due after the faults.
@@ -40,8 +42,9 @@ pub struct CurrencyReport {
 }
 
 impl Currency {
-    pub fn new(calm_from: Option<Duration>) -> Self {
-        Self { calm_from, ..Self::default() }
+    pub fn new(faults: Vec<Range<Duration>>) -> Self {
+        let calm_from = faults.iter().map(|fault| fault.end).max();
+        Self { faults, calm_from, ..Self::default() }
     }
 
     /// Counts a sync whose first choice is `edge`, whether or not it will finish.
@@ -51,10 +54,10 @@ impl Currency {
         }
     }
 
-    /// Counts a sync that has finished, and the edge that called it current, if one did.
+    /// Counts a sync that has finished, and the edge that called it current. One must, unless a fault was near.
     pub fn finish(
         &mut self,
-        due: Duration,
+        Range { start: due, end }: Range<Duration>,
         current_at: Option<usize>,
         reader: impl Display,
         findings: &mut Findings,
@@ -66,7 +69,7 @@ impl Currency {
             Some(_) => {}
             None => self.not_current += 1,
         }
-        if current_at.is_none() && self.calm_from.is_none() {
+        if current_at.is_none() && !self.faults.iter().any(|it| it.start <= end && due < it.end) {
             findings.note(Finding::SyncNotCurrent, format_args!("{reader}, due at {due:.1?}"));
         }
     }
@@ -95,5 +98,23 @@ impl Display for CurrencyReport {
             f,
             "{current} of the {due} syncs after any faults; {syncs_not_current} ended stale in all"
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fault_excuses_only_the_syncs_that_it_overlaps() {
+        let span = |start, end| Duration::from_secs(start)..Duration::from_secs(end);
+        let is_excused = |sync| {
+            let mut findings = Findings::default();
+            let mut currency = Currency::new(vec![span(10, 30), span(50, 70)]);
+            currency.finish(sync, None, "a phone", &mut findings);
+            !findings.has(Finding::SyncNotCurrent)
+        };
+        assert_eq!([span(8, 11), span(29, 35), span(45, 75)].map(is_excused), [true; 3]);
+        assert_eq!([span(8, 9), span(30, 49), span(70, 71)].map(is_excused), [false; 3]);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -32,15 +33,15 @@ enum Step {
 }
 
 /// Tells the model of every fault. It must know beforehand: a fault can hold up an update that was
-/// accepted just before it. Gives the time from which none excuses anything, if any ever does.
-pub fn announce(run: &Run, start: Start) -> Option<Instant> {
+/// accepted just before it. Gives the times in which each excuses something, from the start of the load.
+pub fn announce(run: &Run, start: Start) -> Vec<Range<Duration>> {
     let is_harmless = |fault: &PlannedFault| match fault.kind {
         FaultKind::ClockSkew | FaultKind::PacketDuplicate => true,
         // One that lasts for the whole load stands for distance.
         FaultKind::PacketDelay => fault.at_s == 0.0 && fault.for_s >= run.plan.duration_s(),
         _ => false,
     };
-    let mut calm_from = None;
+    let mut spans = Vec::new();
     for fault in run.plan.faults().iter().filter(|fault| !is_harmless(fault)) {
         // An edge that is left alone can make nothing safe, so it is hit too.
         let spares_two = fault.edges.len() + 2 <= run.plan.edges();
@@ -49,10 +50,10 @@ pub fn announce(run: &Run, start: Start) -> Option<Instant> {
         if fault.kind != FaultKind::PacketDelay {
             run.model.interrupt(span.clone());
         }
-        calm_from = calm_from.max(Some(span.end));
+        spans.push(span.start - start.at..span.end - start.at);
         run.model.disturb(Disturbance { edges, span });
     }
-    calm_from
+    spans
 }
 
 /// Plays every fault, and gives the time when the last one ended.

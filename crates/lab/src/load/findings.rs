@@ -29,7 +29,7 @@ pub enum Finding {
     EdgesDisagree,
     /// A list or a counter was not called current, and is older than the faults excuse.
     StaleAndSaidSo,
-    /// A sync did not end current, though no fault was declared.
+    /// A sync did not end current, though no fault was near.
     SyncNotCurrent,
     /// An edge gives no current sync, though the faults are over.
     EdgeNotCurrent,

@@ -110,8 +110,8 @@ pub async fn load(run: &Arc<Run>, phones: Vec<Phone>) -> anyhow::Result<Played> 
     run.score.totals().retries.clear();
     let (cpu_s, stretch) = (run.cluster.cpu_s(), run.plan.stretch());
     let start = Start { cpu_s, stretch, at: Instant::now() };
-    let calm_from = faults::announce(run, start).map(|at| at - start.at);
-    run.score.totals().currency = Currency::new(calm_from);
+    let faults = faults::announce(run, start);
+    run.score.totals().currency = Currency::new(faults);
     let work = async {
         let (phones, edits) =
             (start_phones(run.clone(), start, agenda), start_edits(run.clone(), start));
@@ -184,7 +184,8 @@ async fn take_turn(
     };
     let timing = phone.timing(&link, start.at, due_at, at);
     let (wait, totals) = (timing.wait, &mut *run.score.totals());
-    totals.currency.finish(timing.due, phone.current_at(), &phone, &mut totals.findings);
+    let span = timing.due..timing.due + wait;
+    totals.currency.finish(span, phone.current_at(), &phone, &mut totals.findings);
     totals.recent_waits.record(wait);
     totals.slow_syncs.record(timing.due, wait.saturating_sub(timing.link_time));
     let score = &mut totals.cohorts[planned.cohort];

@@ -318,7 +318,7 @@ fn assert_syncs_must_end_current(world: &World, all: &[usize]) {
     assert_eq!(kinds(&report), ["edge_not_current", "sync_not_current"]);
     assert_eq!((&report["passed"], &report["wrong_answers"]), (&false.into(), &0.into()));
 
-    // A fault excuses single syncs, and a whole edge only until 15 s after its end.
+    // A fault excuses single syncs, and a whole edge, only until 15 s after its end.
     let start_s = History::load(&world.path(0, "history")).unwrap().start_ms as f64 / 1e3;
     let faults = world.scratch.disk("faults.toml");
     let after_a_pause = |ago_s: f64| {
@@ -328,7 +328,7 @@ fn assert_syncs_must_end_current(world: &World, all: &[usize]) {
     };
     assert_eq!(after_a_pause(0.0)["passed"], true);
     let report = after_a_pause(15.0);
-    assert_eq!(kinds(&report), ["edge_not_current"]);
+    assert_eq!(kinds(&report), ["edge_not_current", "sync_not_current"]);
     assert_finds(&report, "edge not current: edge 1");
 }
 

@@ -94,7 +94,10 @@ fn what_an_empty_book_shows_as_it_catches_up_is_on_its_disk() -> Result<()> {
 #[test]
 fn a_sync_with_batches_for_two_ledgers_reflects_both() -> Result<()> {
     let (mut world, carrier) = (settled(9)?, EdgeId(6));
-    // The phone moves to the second ledger, while the first gets none of its adds.
+    // The phone moves to the second ledger, while the first gets none of its adds. No edge would be
+    // current if D could reach that one's keepers.
+    world.network.cut(&[A, B, C].map(|keeper| (D, keeper)));
+    world.run_for(8000)?;
     world.network.drops_batches = true;
     world.add_impressions(0, 1)?;
     world.sync_often(0, D)?;

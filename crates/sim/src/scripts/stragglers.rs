@@ -130,15 +130,6 @@ fn known_issue_an_edge_that_stalls_for_seconds_takes_current_from_all() {
     assert_eq!(world.count_stale_looks(&[A], 10_000).unwrap(), 0, "the others are not current");
 }
 
-/// The history of `sim --slow-edges --changes --first-seed 9411 --seeds 1`. Its cause is not traced.
-#[test]
-#[should_panic(expected = "its pages lack the edits")]
-fn known_issue_an_edge_is_current_without_an_edit_while_layouts_change_beside_slow_edges() {
-    let seed = 9411;
-    let mix = crate::Mix::with_changes(seed).with_slow_edges(seed).with_packs(seed);
-    World::new(seed, mix).play().unwrap();
-}
-
 #[test]
 fn an_edge_sends_five_devices_a_second_elsewhere_for_a_current_list() -> Result<()> {
     let mut world = settled(3)?;

@@ -28,6 +28,8 @@ const BUCKET_BITS: u32 = 6;
 pub struct Timings {
     /// Until the phone was safe and had a list.
     safe_waits: Waits,
+    /// Of the syncs that ended current.
+    current_waits: Waits,
     /// Syncs that were current before the library's patience would have run out.
     ended_current: u64,
     /// Syncs that were current as soon as they were safe and had a list.
@@ -52,6 +54,8 @@ pub struct TimingReport {
     safe_wait_p50_ms: Option<f64>,
     safe_wait_p99_ms: Option<f64>,
     safe_wait_max_ms: Option<f64>,
+    current_wait_p50_ms: Option<f64>,
+    current_wait_p99_ms: Option<f64>,
     /// Of the syncs that were due.
     ended_current_share: Option<f64>,
     current_at_once_share: Option<f64>,
@@ -65,6 +69,9 @@ impl Timings {
     pub fn record(&mut self, timing: &Timing) {
         let Timing { due, wait, is_current, safe_wait, link_time, parts_us } = *timing;
         self.safe_waits.record(safe_wait);
+        if is_current {
+            self.current_waits.record(wait);
+        }
         self.ended_current +=
             u64::from(is_current && wait <= Retry::default().patience + link_time);
         self.current_at_once += u64::from(is_current && safe_wait == wait);
@@ -80,6 +87,7 @@ impl Timings {
 
     pub fn add(&mut self, other: &Self) {
         self.safe_waits.add(&other.safe_waits);
+        self.current_waits.add(&other.current_waits);
         self.ended_current += other.ended_current;
         self.current_at_once += other.current_at_once;
         self.finishes.add(&other.finishes);
@@ -120,6 +128,8 @@ impl TimingReport {
             safe_wait_p50_ms: timings.safe_waits.quantile_ms(0.5),
             safe_wait_p99_ms: timings.safe_waits.quantile_ms(0.99),
             safe_wait_max_ms: timings.safe_waits.quantile_ms(1.0),
+            current_wait_p50_ms: timings.current_waits.quantile_ms(0.5),
+            current_wait_p99_ms: timings.current_waits.quantile_ms(0.99),
             ended_current_share: ratio(timings.ended_current, syncs_due as f64),
             current_at_once_share: ratio(timings.current_at_once, syncs_due as f64),
             typical_ms: timings.parts_ms(0.4..0.6),
@@ -127,7 +137,7 @@ impl TimingReport {
         }
     }
 
-    /// Prints the waits until safe, and the parts of the waits, with a row or two for each name.
+    /// Prints the waits until safe and until current, and the parts of the waits, with a row or two for each name.
     pub fn tables(f: &mut fmt::Formatter<'_>, reports: &[(&str, &Self)]) -> fmt::Result {
         let head = ["p50 ms", "p99 ms", "max ms", "% current", "% end current"];
         row(f, "safe with a list", head.map(String::from))?;
@@ -137,6 +147,11 @@ impl TimingReport {
             let [at_once, ended] = [it.current_at_once_share, it.ended_current_share]
                 .map(|share| shown(share.map(|share| 100.0 * share), 2));
             row(f, name, [p50, p99, max, at_once, ended])?;
+        }
+        writeln!(f)?;
+        row(f, "current", ["p50 ms", "p99 ms"].map(String::from))?;
+        for (name, it) in reports {
+            row(f, name, [it.current_wait_p50_ms, it.current_wait_p99_ms].map(|ms| shown(ms, 1)))?;
         }
         writeln!(f)?;
         row(f, "a wait's ms", Part::ALL.map(|part| part.name().into()))?;

@@ -43,8 +43,9 @@ impl Edge {
         let is_linked = links.alive(now).next().is_some();
         let others = [
             (self.outage.is_on(), "its disk has failed"),
+            (self.is_retired() || self.is_replaced(), "it has left the cluster"),
             (self.charter().restores.is_disputed(), "it has met a rival restore"),
-            (state.ledgers.awaits_a_past(), "only a mate may have its ledger's past"),
+            (state.ledgers.awaits_a_past(), "only a silent mate may have its ledger's past"),
             (reports.awaits_own_totals(), "other edges may have higher totals of its ledger"),
             (state.edits.withholds_safe_edits(), "it withholds edits that may be safe"),
             // It is then its own messages that are held up.

@@ -368,6 +368,11 @@ impl Links {
         self.peers.get(&edge).is_some_and(|peer| now < peer.fresh_until)
     }
 
+    /// Whether `edge` has shown in one of the last two rounds that it gets what it is sent.
+    pub fn has_just_acknowledged(&self, edge: EdgeId, now: Millis) -> bool {
+        self.peers.get(&edge).is_some_and(|it| now < it.window.acknowledged_at() + 2 * ROUND_MS)
+    }
+
     /// The peers that have acknowledged nothing for three rounds. Their hellos take longer to say so.
     pub fn deaf(&self, now: Millis) -> impl Iterator<Item = EdgeId> + '_ {
         let is_deaf = move |peer: &Peer| peer.window.acknowledged_at() + 3 * ROUND_MS <= now;

@@ -29,8 +29,9 @@ pub struct Sums {
 impl Sums {
     pub fn of(record: &RunRecord) -> Self {
         let cohorts = vec![CohortScore::default(); record.plan.cohorts().count()];
-        let healed_ms = record.faults.iter().map(|fault| fault.healed_ms().max(0).unsigned_abs());
-        let currency = Currency::new(healed_ms.max().map(Duration::from_millis));
+        let time = |ms: i64| Duration::from_millis(ms.max(0).unsigned_abs());
+        let faults = record.faults.iter().map(|it| time(it.from_ms)..time(it.healed_ms()));
+        let currency = Currency::new(faults.collect());
         let mut sums = Self { cohorts, currency, ..Self::default() };
         for part in &record.machines {
             let cohort_of =
@@ -47,7 +48,12 @@ impl Sums {
                         let current_at = tries.last().filter(|_| is_current).map(|it| it.edge);
                         let reader = format_args!("phone {}", planned.phone);
                         let findings = &mut record.score.totals().findings;
-                        sums.currency.finish(due(planned), current_at, reader, findings);
+                        sums.currency.finish(
+                            due(planned)..time(at_ms),
+                            current_at,
+                            reader,
+                            findings,
+                        );
                         if !part.survived() {
                             sums.add_due(record, planned);
                         }

@@ -122,7 +122,7 @@ impl Ledgers {
 
     /// Whether some book's counts are hidden until a mate brings its past.
     pub fn awaits_a_past(&self) -> bool {
-        self.books.values().any(|it| it.awaits_its_past() || it.past() == Past::Inherited)
+        self.books.values().any(Book::awaits_its_past)
     }
 
     /// The mates that a book has yet to cover, or that may publish while it does not.

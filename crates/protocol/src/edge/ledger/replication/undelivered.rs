@@ -89,7 +89,7 @@ impl Ledgers {
         let (mates, links) = (self.mates_for(id), &io.links);
         !mates.is_empty()
             && self.holds(id)
-            && !mates.iter().any(|&mate| links.is_fresh(mate, io.now))
+            && !mates.iter().any(|&mate| links.has_just_acknowledged(mate, io.now))
             && !links.confirmations.holders(id).any(|it| mates.contains(&it))
     }
 
