@@ -47,6 +47,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A sync said "current" of a view that it had never fetched](current-without-a-new-subscription.md)
 - [An edge was current unless it saw a sign of lateness](current-without-evidence.md)
 - [An edge was current, and lacked what its side had](current-while-lacking-counts.md)
+- [Pages were current on the word of edges that lacked the writes](current-without-the-data.md)
 - [After half a million abandoned stamps, a phone could not sync at another edge](cursor-outgrew-a-sync.md)
 - [A cut-off edge refused reads for seconds after its disk had room again](cut-off-after-a-full-disk.md)
 - [A cut-off edge did not show a stamp that it had saved](cut-off-edge-hid-a-stamp.md)

@@ -150,3 +150,22 @@ fn an_edge_sends_five_devices_a_second_elsewhere_for_a_current_list() -> Result<
     assert!(retries[2].0 > 80 && retries[2].1 <= 44, "{retries:?}");
     Ok(())
 }
+
+#[test]
+fn an_edge_sends_few_devices_elsewhere_while_the_others_are_stale_too() -> Result<()> {
+    let mut world = settled(3)?;
+    for route in [(A, B), (B, C), (C, A), (B, A), (C, B), (A, C)] {
+        world.network.filters.insert(route, |it| !is_of_kind(it, "Hello"));
+    }
+    [A, B].into_iter().try_for_each(|edge| world.save(edge, vec![super::tokens::note(1)]))?;
+    world.run_for(10_000)?;
+    let (end, mut retries) = (world.now + 20_000, 0);
+    while world.now < end {
+        let SyncReply { may_be_stale, is_best_effort, .. } = world.ask_for_a_list(C)?;
+        assert!(may_be_stale, "the script has gone astray");
+        retries += usize::from(!is_best_effort);
+        world.run_for(50)?;
+    }
+    assert!((21..=26).contains(&retries), "{retries}");
+    Ok(())
+}
