@@ -37,6 +37,7 @@ We did not tie it to the edge's own slowness. A busy test machine would then end
 
 - After a backlog of carried batches, no edge is current for up to 10 s longer.
 - While a keeper awaits the book of a mate that answers, its watchers are not current until they have another contact.
+- A keeper that has lost the links to both mates is not current until one is back.
 - An edge that is late with a layout takes "current" from its members until it has that.
 - In a fault that leaves most edges stale, more syncs end as not current, where they used to wait it out.
 
@@ -44,3 +45,4 @@ We did not tie it to the edge's own slowness. A busy test machine would then end
 
 - That a new keeper whose mates are silent must not be current. It is on a side without that ledger, like its neighbours, and a script said so.
 - That a mate's hellos show a broken link in time. If only the keeper's own messages are lost, they go on saying "I hear you" until the mate has excused it. Acknowledgements stop at once.
+- That an edge which is away is a source while its link is alive. Behind its own backlog its hellos come too seldom for that, though it is never silent.

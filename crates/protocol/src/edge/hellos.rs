@@ -10,7 +10,7 @@ use crate::EdgeId;
 
 impl Edge {
     pub(super) fn say_hello(&mut self, to: EdgeId, needs_you: bool, now: Millis) {
-        let (progress, lacks_a_book) = (self.progress(), self.lacks_a_book(now));
+        let (progress, lacks_mates_counts) = (self.progress(), self.lacks_mates_counts(now));
         let tree = &mut self.state.tree;
         let reporters = self.neighbours.reporters(&tree.shape, &self.links, now);
         let nodes: Vec<_> =
@@ -39,7 +39,7 @@ impl Edge {
             backlog_age_ms: self.state.ledgers.backlog_age_ms(to, &self.links, now),
             date_votes: self.clocks.report(now),
             is_backlogged: self.lag.lacks_old_writes(now)
-                || !self.neighbours.mates.contains(&to) && lacks_a_book,
+                || !self.neighbours.mates.contains(&to) && lacks_mates_counts,
             is_stale: self.currency.was_stale(),
             takes_your_charter: self.currency.takes_charter_of(to),
             is_straggling: self.links.straggling.is_on(),

@@ -229,7 +229,7 @@ pub(super) struct Hello {
     pub calm: u8,
     /// For how long the sender has had some batch of a ledger that both keep, which the receiver lacks.
     pub backlog_age_ms: u64,
-    /// The sender [lacks old writes](super::lag) or its ledger's book, so others should report its totals.
+    /// The sender [lacks old writes](super::lag) or its mates' counts, so others should report its totals.
     pub is_backlogged: bool,
     /// The sender is a [straggler](super::links::Straggling).
     pub is_straggling: bool,

@@ -54,7 +54,22 @@ fn the_adds_of_a_keeper_that_is_cut_off_from_its_mates_go_around() -> Result<()>
             world.network.cut(&[(first, lone), (second, lone)]);
         }
         let adds = &mut Adds::default();
-        assert_eq!(adds.watch(&mut world, lone, 20_000)?, []);
+        assert_eq!(adds.watch(&mut world, lone, 20_000)?, [lone]);
+    }
+    Ok(())
+}
+
+#[test]
+fn such_a_keeper_is_not_current_without_the_adds_of_its_mates() -> Result<()> {
+    for mut world in [settled(9)?, settled(24)?, settled_tall(24)?] {
+        let [first, second, lone] = KEEPERS;
+        let routes = [(lone, first), (lone, second), (first, lone), (second, lone)];
+        world.network.cut(&routes);
+        world.run_for(5000)?;
+        let adds = &mut Adds::default();
+        assert_eq!(adds.watch(&mut world, first, 20_000)?, [lone]);
+        world.network.mend(&routes);
+        assert_eq!(adds.watch(&mut world, first, 10_000)?, []);
     }
     Ok(())
 }

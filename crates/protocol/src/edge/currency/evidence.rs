@@ -209,6 +209,11 @@ impl Currency {
         self.peers.get(&peer).and_then(|it| it.as_of.max(it.silent_at))
     }
 
+    /// Whether `peer` has said that it hears this edge, and has not fallen silent since.
+    pub(super) fn is_speaking(&self, peer: EdgeId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.hears_us == Some(true) && it.silent_at.is_none())
+    }
+
     pub(super) fn silent_at(&self, peer: EdgeId) -> Option<Millis> {
         self.peers.get(&peer)?.silent_at
     }

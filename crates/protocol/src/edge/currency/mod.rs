@@ -47,6 +47,7 @@ impl Edge {
             (self.charter().restores.is_disputed(), "it has met a rival restore"),
             (state.ledgers.awaits_a_past(), "only a silent mate may have its ledger's past"),
             (reports.awaits_own_totals(), "other edges may have higher totals of its ledger"),
+            (self.is_cut_from_its_mates(now), "other edges reach its mates, and it reaches none"),
             (state.edits.withholds_safe_edits(), "it withholds edits that may be safe"),
             // It is then its own messages that are held up.
             (!is_linked && currency.is_unheard(links, now), "it hears others, and none hears it"),
@@ -58,7 +59,7 @@ impl Edge {
             return Some(Staleness::Behind);
         }
         let age_ms = |as_of: Option<Millis>| as_of.map(|at| now.saturating_sub(at));
-        if let Some((source, as_of)) = self.watermarks(now).find(|it| !is_recent(it.1, now)) {
+        if let Some((source, as_of)) = self.watermarks().find(|it| !is_recent(it.1, now)) {
             return Some(match source {
                 Source::Mate(peer) | Source::Peer(peer) | Source::Book(peer) => {
                     Staleness::Peer { peer, age_ms: age_ms(as_of) }
@@ -75,7 +76,7 @@ impl Edge {
 
     /// The time that none of its reports may be newer than.
     pub(super) fn vouches_until(&self, now: Millis) -> Option<Millis> {
-        let passed_on = self.watermarks(now).filter_map(|(source, as_of)| match source {
+        let passed_on = self.watermarks().filter_map(|(source, as_of)| match source {
             // Each level of the tree would otherwise add a hello's age to that of the report.
             Source::Peer(_) => as_of.filter(|_| !is_recent(as_of, now)),
             _ => Some(as_of.unwrap_or(0)),
@@ -84,13 +85,16 @@ impl Edge {
     }
 
     /// Each source with its watermark, which is `None` without any evidence.
-    fn watermarks(&self, now: Millis) -> impl Iterator<Item = (Source, Option<Millis>)> {
-        let Self { currency, neighbours, links, state, .. } = self;
-        let guests = neighbours.guests.iter().chain(&neighbours.departed).copied();
-        let guests = guests.filter(move |&it| links.is_alive(it, now));
-        let mates = neighbours.mates.iter().copied().chain(guests);
+    fn watermarks(&self) -> impl Iterator<Item = (Source, Option<Millis>)> {
+        let Self { currency, neighbours, state, .. } = self;
+        // These links are the other edge's to keep up.
+        let is_speaking = |it: &&EdgeId| currency.is_speaking(**it);
+        let guests = neighbours.guests.iter().chain(&neighbours.departed).filter(is_speaking);
+        let absent = neighbours.away.iter().chain(&neighbours.handing_over).filter(is_speaking);
+        let mates = neighbours.mates.iter().chain(guests).copied();
         let contacts = neighbours.siblings.iter().filter_map(|sibling| sibling.contact);
-        let peers = neighbours.members.difference(&neighbours.mates).copied().chain(contacts);
+        let peers =
+            neighbours.members.difference(&neighbours.mates).chain(absent).copied().chain(contacts);
         let heard = (mates.clone().map(|it| (Source::Mate(it), currency.as_of(it))))
             .chain(peers.map(|it| (Source::Peer(it), currency.as_of(it))));
         let books = self.uncovered_mates().map(|it| (Source::Book(it), currency.silent_at(it)));
@@ -105,9 +109,19 @@ impl Edge {
         self.state.ledgers.uncovered_mates(|mate| self.currency.is_caught_up(mate))
     }
 
-    /// Whether it lacks the book of a mate that answers, so that its watchers would do better at that mate.
-    pub(super) fn lacks_a_book(&self, now: Millis) -> bool {
+    /// Whether it has found both mates of a ledger silent, though a linked edge hears one. That is no partition.
+    fn is_cut_from_its_mates(&self, now: Millis) -> bool {
+        let Self { currency, links, silences, .. } = self;
+        let is_heard = |&mate: &EdgeId| links.alive(now).any(|it| silences.is_heard_by(it, mate));
+        self.state.ledgers.mates_by_book().any(|mates| {
+            mates.iter().all(|&it| currency.silent_at(it).is_some()) && mates.iter().any(is_heard)
+        })
+    }
+
+    /// Whether its watchers would do better at one of its mates, however prompt it is.
+    pub(super) fn lacks_mates_counts(&self, now: Millis) -> bool {
         self.uncovered_mates().any(|mate| self.links.is_alive(mate, now))
+            || self.is_cut_from_its_mates(now)
     }
 
     /// Whether [`Self::vouches_until`] rests on what each mate has said, and on no mate's silence.
@@ -124,7 +138,7 @@ impl Edge {
             Source::Peer(_) => as_of.is_some() && !is_recent(as_of, now),
             Source::Book(_) | Source::Carrier(_) => false,
         };
-        self.links.straggling.is_on() && self.links.is_slow() && self.watermarks(now).any(is_late)
+        self.links.straggling.is_on() && self.links.is_slow() && self.watermarks().any(is_late)
     }
 
     /// The age of its best evidence about a mate. If even that is old, the delay is probably its own.

@@ -125,6 +125,11 @@ impl Silences {
         })
     }
 
+    /// Whether `peer` has a live link to `edge`, if it has been told that this edge misses that one.
+    pub fn is_heard_by(&self, peer: EdgeId, edge: EdgeId) -> bool {
+        self.reports.contains_key(&peer) && !self.is_missed_by(peer, edge)
+    }
+
     /// Whether `peer` misses more edges than it can list.
     pub fn is_split_at(&self, peer: EdgeId) -> bool {
         self.reports.get(&peer).is_some_and(|report| report.listed.len() >= LISTED_MAX)

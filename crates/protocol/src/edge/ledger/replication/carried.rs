@@ -125,6 +125,10 @@ impl Ledgers {
         self.books.values().any(Book::awaits_its_past)
     }
 
+    pub fn mates_by_book(&self) -> impl Iterator<Item = &[EdgeId]> {
+        self.books.values().map(|book| &book.mates[..])
+    }
+
     /// The mates that a book has yet to cover, or that may publish while it does not.
     pub fn uncovered_mates(
         &self,
