@@ -13,7 +13,10 @@ use std::{
 use driftwood_flow::{Changes, RelationId, Row, SliceName, SliceWatch};
 use driftwood_protocol::Millis;
 
-use super::weight_bytes;
+use super::{
+    tap::{Tap, Taps},
+    weight_bytes,
+};
 
 const BUFFER_BYTES: usize = 8 << 20;
 /// Thousands of slices may be streamed at once.
@@ -35,6 +38,7 @@ pub(crate) struct Feed {
     head: Cursor,
     steps: VecDeque<Arc<Step>>,
     weight_bytes: usize,
+    taps: Taps,
     /// Whether the edge was not current when that was last noted.
     is_late: bool,
     /// When a stream last looked. One that is waiting looks after every commit.
@@ -61,7 +65,8 @@ pub(crate) struct Step {
 impl Feed {
     pub fn new(is_late: bool) -> Self {
         let (head, steps) = (Cursor { feed: rand::random(), step: 0 }, VecDeque::new());
-        Self { slice_watch: None, head, steps, weight_bytes: 0, is_late, used_at: 0 }
+        let taps = Taps::default();
+        Self { slice_watch: None, head, steps, weight_bytes: 0, taps, is_late, used_at: 0 }
     }
 
     pub fn is_late(&self) -> bool {
@@ -87,12 +92,18 @@ impl Feed {
         Some(self.steps.range(first..))
     }
 
+    /// Gathers the rows that enter from now on, whichever steps are pushed out.
+    pub fn tap(&mut self) -> Tap {
+        self.taps.open()
+    }
+
     pub fn record(&mut self, changes: &Changes) {
-        match changes.is_break() {
-            true => {
-                *self = Self { slice_watch: self.slice_watch.take(), ..Self::new(self.is_late) }
-            }
-            false => self.push(changes.removed(), changes.added()),
+        if changes.is_break() {
+            let (slice_watch, taps) = (self.slice_watch.take(), std::mem::take(&mut self.taps));
+            *self = Self { slice_watch, taps, ..Self::new(self.is_late) };
+        } else {
+            self.taps.record(changes);
+            self.push(changes.removed(), changes.added());
         }
     }
 

@@ -16,6 +16,7 @@ mod queue;
 mod recovery;
 mod replies;
 mod rules;
+mod tap;
 
 use std::{
     collections::BTreeMap,
@@ -43,6 +44,7 @@ pub(crate) use recovery::Identity;
 use recovery::Outage;
 use replies::Replies;
 use rules::RulesFile;
+pub(crate) use tap::Tap;
 
 use crate::{
     ServeError,

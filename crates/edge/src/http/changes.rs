@@ -224,7 +224,7 @@ async fn wait(service: &Service, subject: Arc<Subject>, cursor: Cursor) -> Resul
 
 impl Subject {
     fn feed<'a>(&self, committed: &'a mut Committed) -> Result<&'a Feed, Failure> {
-        committed.feed(&self.caller.claims, self.relation)
+        committed.feed(&self.caller.claims, self.relation).map(|it| &*it)
     }
 
     fn check(&self, committed: &Committed) -> Result<(), Refusal> {

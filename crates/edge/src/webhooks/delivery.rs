@@ -30,10 +30,19 @@ pub(super) async fn deliver(hook: &Hook, rank: usize) -> Result<Infallible, Queu
     let mut receiver = Receiver::new(hook.webhook.clone());
     let (mut idle_at, mut told_at, mut backoff) = (Instant::now(), Instant::now(), Duration::ZERO);
     let (mut told, mut has_failed) = (0, false);
+    let mut retry_at = Instant::now();
     loop {
         // A receiver that is failing gets one request at a time.
         let count = if backoff.is_zero() { REQUESTS_AT_ONCE } else { 1 };
-        let waiting = hook.with_queue(move |queue| queue.next(count, has_failed)).await?;
+        let mut waiting = hook.with_queue(move |queue| queue.next(count, has_failed)).await?;
+        // New events come first, and may never stop coming. So now and then failed ones get half the places.
+        let are_all_new = waiting.iter().all(|it| it.failures == 0);
+        if are_all_new && waiting.len() == REQUESTS_AT_ONCE as usize && retry_at <= Instant::now() {
+            let failed = hook.with_queue(|queue| queue.failed(REQUESTS_AT_ONCE / 2)).await?;
+            let doublings = failed.first().map_or(0, |it| it.failures.min(5));
+            retry_at = Instant::now() + (BACKOFF_MIN * (1 << doublings)).min(BACKOFF_MAX);
+            waiting.splice(waiting.len() - failed.len().., failed);
+        }
         if waiting.is_empty() {
             (idle_at, backoff, has_failed) = (Instant::now(), Duration::ZERO, false);
         }

@@ -219,6 +219,15 @@ impl Queue {
             }
             false => "ORDER BY failures, position",
         };
+        self.waiting(order, count)
+    }
+
+    /// Of the events that have failed, those that have failed least.
+    pub fn failed(&self, count: u32) -> Result<Vec<Waiting>> {
+        self.waiting("AND failures > 0 ORDER BY failures, position", count)
+    }
+
+    fn waiting(&self, order: &str, count: u32) -> Result<Vec<Waiting>> {
         let sql = format!(
             "SELECT position, key, body, failures FROM events WHERE body IS NOT NULL {order} LIMIT ?"
         );

@@ -4,6 +4,7 @@
 //! under which it was shown, since an event cannot be taken back. Until then it is held on disk.
 
 use std::{
+    collections::HashSet,
     convert::Infallible,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
@@ -21,7 +22,7 @@ use super::{
 };
 use crate::{
     api::{ErrorCode, row_to_json},
-    driver::{Committed, Cursor, Inbox, Step},
+    driver::{Committed, Cursor, Inbox, Step, Tap},
     failure::Failure,
 };
 
@@ -36,11 +37,18 @@ const UNAGREED_MAX: Duration = Duration::from_secs(30);
 struct Look {
     changes: Changes,
     cursor: Cursor,
-    app: Arc<App>,
-    view: RelationId,
+    since: Since,
     /// This edge's date, if the view reads `CURRENT_DATE`.
     today: Option<Date>,
     dating: Dating,
+}
+
+/// The rows that have entered since a look, and the view as it was defined then.
+#[derive(Clone)]
+struct Since {
+    tap: Tap,
+    app: Arc<App>,
+    view: RelationId,
 }
 
 /// What the cluster says of this edge's date.
@@ -84,7 +92,7 @@ pub(crate) fn find_view(app: &App, name: &str) -> Result<RelationId, Failure> {
 }
 
 pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, QueueError> {
-    let mut cursor = None;
+    let (mut cursor, mut since) = (None, None);
     // The date of the last look, and since when the dates have not been agreed.
     let (mut shown, mut unagreed_at) = (None, None);
     loop {
@@ -125,8 +133,10 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
         {
             continue;
         }
+        // Without a cursor, what came since the last look is void, or is in a gap that has been noted.
+        let earlier = since.replace(look.since.clone()).filter(|_| cursor.is_some());
         cursor = Some(look.cursor);
-        let has_room = dating == Dating::Wrong || record(hook, look).await?;
+        let has_room = dating == Dating::Wrong || record(hook, look, earlier).await?;
         if !has_room {
             hook.with_queue(|queue| queue.note_gap(now_s())).await?;
         }
@@ -181,7 +191,7 @@ fn look(committed: &mut Committed, name: &str, cursor: Option<Cursor>) -> Result
     let app = committed.replica().app().clone();
     let view = find_view(&app, name)?;
     let feed = committed.feed(&Claims::default(), view)?;
-    let head = feed.head();
+    let (head, tap) = (feed.head(), feed.tap());
     let steps = cursor.and_then(|cursor| Some(feed.after(cursor)?.cloned().collect()));
     let rows = committed.replica().read(view);
     if rows.len() > ROWS_MAX {
@@ -193,42 +203,64 @@ fn look(committed: &mut Committed, name: &str, cursor: Option<Cursor>) -> Result
     // Nothing is recorded then, so no snapshot is needed.
     let steps = steps.or_else(|| (dating == Dating::Wrong).then(Vec::new));
     let changes = steps.map_or_else(|| Changes::Snapshot(rows.iter().collect()), Changes::Steps);
-    Ok(Look { changes, cursor: head, app, view, today, dating })
+    Ok(Look { changes, cursor: head, since: Since { tap, app, view }, today, dating })
 }
 
 /// Says whether the queue had room for every new row.
-async fn record(hook: &Hook, look: Look) -> Result<bool, QueueError> {
-    let Look { changes, app, view, today, dating, .. } = look;
-    // Lazy, so that rows are encoded and hashed off the network's threads.
-    let events = |rows: &[Row]| {
-        let (id, app) = (hook.id, app.clone());
-        let event =
-            move |row: Row| Event::of_row(id, &app[view].name, row_to_json(&app[view], &row));
-        Vec::from(rows).into_iter().map(event)
-    };
-    let changes: Vec<(&[Row], &[Row])> = match &changes {
-        Changes::Steps(steps) => steps.iter().map(|it| (&*it.removed, &*it.added)).collect(),
-        Changes::Snapshot(rows) => {
-            hook.with_queue(|queue| queue.leave_all(now_s())).await?;
-            vec![(&[], rows)]
-        }
-    };
+async fn record(hook: &Hook, look: Look, earlier: Option<Since>) -> Result<bool, QueueError> {
+    let Look { changes, since, today, dating, .. } = look;
+    let held_under = today.filter(|_| dating != Dating::Agreed);
     let mut has_room = true;
-    for (removed, added) in changes {
-        for rows in removed.chunks(ROWS_AT_ONCE) {
-            let left = events(rows);
-            hook.with_queue(|queue| queue.leave(left, now_s())).await?;
+    match changes {
+        Changes::Steps(steps) => {
+            for step in steps {
+                for rows in step.removed.chunks(ROWS_AT_ONCE) {
+                    let left = events(hook, &since, rows);
+                    hook.with_queue(|queue| queue.leave(left, now_s())).await?;
+                }
+                has_room &= enter(hook, &since, &step.added, held_under).await?;
+            }
         }
-        for rows in added.chunks(ROWS_AT_ONCE) {
-            let entered = events(rows);
-            let enter = move |queue: &mut Queue| match today {
-                Some(day) if dating != Dating::Agreed => queue.hold(entered, day),
-                _ => queue.enter(entered, now_s()),
-            };
-            has_room &= hook.with_queue(enter).await?;
+        Changes::Snapshot(rows) => {
+            if let Some(earlier) = earlier {
+                let (mut passed, present) = (earlier.tap.take(), HashSet::<&Row>::from_iter(&rows));
+                passed.rows.retain(|row| !present.contains(row));
+                has_room &= enter(hook, &earlier, &passed.rows, held_under).await?;
+                if passed.has_gap {
+                    hook.with_queue(|queue| queue.note_gap(now_s())).await?;
+                }
+            }
+            hook.with_queue(|queue| queue.leave_all(now_s())).await?;
+            has_room &= enter(hook, &since, &rows, held_under).await?;
         }
     }
     Ok(has_room)
+}
+
+/// Makes events of `rows`, or holds them until the date `held_under` is agreed. Says whether there was room.
+async fn enter(
+    hook: &Hook,
+    of: &Since,
+    rows: &[Row],
+    held_under: Option<Date>,
+) -> Result<bool, QueueError> {
+    let mut has_room = true;
+    for rows in rows.chunks(ROWS_AT_ONCE) {
+        let entered = events(hook, of, rows);
+        let enter = move |queue: &mut Queue| match held_under {
+            Some(day) => queue.hold(entered, day),
+            None => queue.enter(entered, now_s()),
+        };
+        has_room &= hook.with_queue(enter).await?;
+    }
+    Ok(has_room)
+}
+
+/// Lazy, so that rows are encoded and hashed off the network's threads.
+fn events(hook: &Hook, of: &Since, rows: &[Row]) -> impl Iterator<Item = Event> + use<> {
+    let (id, app, view) = (hook.id, of.app.clone(), of.view);
+    let event = move |row: Row| Event::of_row(id, &app[view].name, row_to_json(&app[view], &row));
+    Vec::from(rows).into_iter().map(event)
 }
 
 async fn await_room(hook: &Hook) -> Result<(), QueueError> {
