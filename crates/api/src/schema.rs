@@ -50,6 +50,9 @@ pub struct RelationSchema {
     /// If it is a sliced view, the claims that decide which rows a reader gets.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sliced_by: Vec<String>,
+    /// Whether it is a table that devices write, local or not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub written_by_devices: bool,
     /// For people: what its kind does not tell, such as that devices write it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remark: Option<String>,
@@ -96,9 +99,12 @@ pub struct ColumnSchema {
     pub scale: Option<u8>,
     /// Whether it may be null.
     pub nullable: bool,
-    /// What an insert that leaves it out gives it. Absent if that is null.
+    /// What an insert that leaves it out gives it. Absent if that is null, or is `generated`.
     #[serde(default, skip_serializing_if = "serde_json::Value::is_null")]
     pub default: serde_json::Value,
+    /// The function that gives its default, such as `now()`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generated: Option<String>,
     /// Its `MERGE` rule. Absent if an update replaces its value.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub merge: Option<MergeRule>,
@@ -123,12 +129,23 @@ impl ColumnSchema {
             scale: column.precision.map(|it| it.scale()),
             nullable: column.nullable,
             default: crate::value_to_json(&column.default),
+            generated: column.generated.map(|it| it.name().into()),
             merge: match column.merge {
                 Merge::LastWriter => None,
                 Merge::Max => Some(MergeRule::Max),
                 Merge::Min => Some(MergeRule::Min),
             },
         }
+    }
+
+    /// Whether an insert that leaves it out gives it anything but null.
+    pub fn has_default(&self) -> bool {
+        !self.default.is_null() || self.generated.is_some()
+    }
+
+    /// Whether an insert that leaves it out is sure to give it `value`.
+    pub fn defaults_to(&self, value: &serde_json::Value) -> bool {
+        self.generated.is_none() && self.default == *value
     }
 
     /// Its type as SQL writes it, with any precision.
@@ -168,6 +185,11 @@ impl Schema {
 }
 
 impl RelationSchema {
+    /// Whether it is a table that only servers write.
+    pub fn is_plain_table(&self) -> bool {
+        self.kind == RelationKind::Table && !self.written_by_devices
+    }
+
     /// A relation of `app`, and what `role` may do with it.
     pub fn new(app: &App, id: RelationId, role: &str) -> Self {
         let relation = &app[id];
@@ -179,6 +201,7 @@ impl RelationSchema {
             readable: app.may_read(role, id),
             writable: app.may_write(role, id).is_some(),
             sliced_by: app.claims_read(id).iter().map(ToString::to_string).collect(),
+            written_by_devices: relation.is_device_table(),
             remark: remark(app, id),
         }
     }

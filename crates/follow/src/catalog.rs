@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use driftwood_client::api::{RelationKind, Schema};
+use driftwood_client::api::Schema;
 use driftwood_postgres::Connection;
 use postgres::{Row, Statement};
 use postgres_protocol::escape::escape_identifier;
@@ -107,7 +107,7 @@ impl Catalog {
     /// Says whether the cluster has gained a table or a column.
     pub fn learn(&mut self, schema: &Schema) -> bool {
         let known = self.columns.len();
-        for table in schema.relations.iter().filter(|it| it.kind == RelationKind::Table) {
+        for table in schema.relations.iter().filter(|it| it.is_plain_table()) {
             self.tables.insert(table.name.clone());
             self.columns
                 .extend(table.columns.iter().map(|it| format!("{}.{}", table.name, it.name)));

@@ -44,7 +44,7 @@ impl Mirror {
             let columns = mirror.table.columns.iter();
             let values = Vec::from_iter(columns.map(|it| row.remove(&it.name).unwrap_or_default()));
             let kept = JsonRow::from_iter(mirror.table.unpublished.iter().filter_map(|column| {
-                row.remove_entry(&column.name).filter(|(_, value)| *value != column.default)
+                row.remove_entry(&column.name).filter(|(_, value)| !column.defaults_to(value))
             }));
             if !kept.is_empty() {
                 mirror.unpublished.insert(mirror.table.id(&values), kept);
@@ -141,7 +141,7 @@ impl Mirror {
                 // A null takes no room in PostgreSQL, so it should take none of a write's.
                 let cells = columns.iter().zip(values);
                 let cells =
-                    cells.filter(|(column, value)| !(value.is_null() && column.default.is_null()));
+                    cells.filter(|(column, value)| !(value.is_null() && column.defaults_to(value)));
                 row.extend(cells.map(|(column, value)| (column.name.clone(), value)));
                 Operation::Insert { variable, row }
             }

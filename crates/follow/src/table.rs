@@ -134,6 +134,10 @@ fn target<'a>(source: &Source, schema: &'a Schema) -> Result<&'a RelationSchema>
         );
     };
     ensure!(target.kind == RelationKind::Table, "in the application, {name} is not a plain table");
+    ensure!(
+        !target.written_by_devices,
+        "devices write {name}, and to follow it would undo their writes. Take it out of the publication"
+    );
     ensure!(target.readable && target.writable, "this role must both read and write {name}");
     Ok(target)
 }
@@ -166,9 +170,9 @@ fn fit_columns(
     }
     let (published, others): (Vec<_>, Vec<_>) =
         target.columns.iter().cloned().partition(|it| find(source, &it.name).is_some());
-    for ColumnSchema { name, nullable, default, .. } in &others {
+    for column @ ColumnSchema { name, nullable, .. } in &others {
         ensure!(
-            !key.contains(name) && (*nullable || !default.is_null()),
+            !key.contains(name) && (*nullable || column.has_default()),
             "the application needs column {name}, which PostgreSQL does not publish"
         );
     }

@@ -13,9 +13,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use driftwood_client::{
     Client, Error,
-    api::{
-        ColumnLists, Durability, ErrorCode, JsonRow, Operation, ReadRequest, RelationKind, Schema,
-    },
+    api::{ColumnLists, Durability, ErrorCode, JsonRow, Operation, ReadRequest, Schema},
 };
 use serde_json::Value as Json;
 
@@ -252,7 +250,7 @@ fn text_bytes(operation: &Operation) -> usize {
 /// Each is at two edges or more, so a token that has passed through all edges but one stands for it.
 fn reach_safe_writes(mut client: Client, edges: Vec<Client>) -> Result<Client> {
     let mut relations = client.schema()?.relations.into_iter();
-    let Some(table) = relations.find(|it| it.kind == RelationKind::Table && it.readable) else {
+    let Some(table) = relations.find(|it| it.is_plain_table() && it.readable) else {
         return Ok(client);
     };
     // A read of any table gives a token for all the edits of its edge.

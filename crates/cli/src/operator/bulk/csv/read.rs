@@ -202,10 +202,7 @@ impl Reader<'_> {
             || !is_textual(column) && ["", BACKSLASH_N, "NULL", "null"].contains(&text.trim());
         if is_null {
             ensure!(
-                column.nullable
-                    || !column.default.is_null()
-                    || !is_textual(column)
-                    || !text.is_empty(),
+                column.nullable || column.has_default() || !is_textual(column) || !text.is_empty(),
                 r"column {} needs a value; if an empty field means empty text, give --null '\N'",
                 column.name
             );
