@@ -91,3 +91,14 @@ The cases take about 11,700 core-seconds, at a sixth of their cores. To pair lig
 ## Not yet shown
 
 No cold run with browsers has been timed. `--quick`, a run on two cores and all the controls have not been played with the code of storage version 11.
+
+## A run that failed with an empty log
+
+The work after `cd8b256e` passed where it was written, and then failed from a fresh clone, after 2,385 s. Only part of that output survives. In it `drained-full-edge-takes-no-write` ends as `ERROR` after 42 s, and the end of its log is empty. In the same moment another step ends early, with a log that stops in the middle of a line.
+
+The first guess was that a write had hung for the kit's 40 s, or had been refused with another code. In 12 runs of the case and 12 of its first half, on crowded cores, the disk filled after 14 to 18 s, always with 507. With its waits of 5 s and 20 s the case reaches its verdict at about 42 s whenever the race goes well. A case that raises prints its traceback, so an empty log means that nothing could be written.
+So the disk under `target/` was most probably full: a cold run takes 25 GB, and the builds of several checkouts were still there. That is inferred, and not reproduced. A step that fails now tries to write 16 MB beside the logs, and says so if it cannot.
+
+## Earlier releases
+
+The cases need `c662031f` and `cd8b256e`, which are both served. They are built from the history beside the release build, one after the other in one folder so that they share their dependencies, at `opt-level = 1` and without LTO. No case times them.

@@ -64,7 +64,9 @@ impl Steps {
         let (took, passed) = (started.elapsed(), result.is_ok());
         let verdict = match result {
             Ok(()) => format!("passed in {} s", took.as_secs()),
-            Err(error) => format!("FAILED in {} s: {error:#}", took.as_secs()),
+            Err(error) => {
+                format!("FAILED in {} s: {error:#}{}", took.as_secs(), self.disk_trouble())
+            }
         };
         let heading = if output.is_empty() { String::new() } else { format!("\n--- {name}\n") };
         // One call, so that no other step's lines come between.
@@ -76,6 +78,14 @@ impl Steps {
             passed,
         });
         passed
+    }
+
+    /// On a full disk a step's own log is cut short, and cannot say so.
+    fn disk_trouble(&self) -> String {
+        let probe = self.logs.join("room");
+        let trouble = fs::write(&probe, vec![0; 16 << 20]).err();
+        _ = fs::remove_file(probe);
+        trouble.map_or_else(String::new, |it| format!("\nThe logs' disk has failed too: {it}"))
     }
 
     fn clock(&self) -> String {
