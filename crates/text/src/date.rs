@@ -72,7 +72,8 @@ fn split(text: &str) -> Option<([&str; 3], &str)> {
 }
 
 fn number(digits: &str) -> Option<u16> {
-    digits.parse().ok()
+    // `parse` alone would take a sign, and so an offset for an hour.
+    digits.parse().ok().filter(|_| !digits.starts_with('+'))
 }
 
 fn month_named(name: &str) -> Option<u16> {

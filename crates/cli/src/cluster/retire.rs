@@ -70,9 +70,16 @@ pub fn run(options: &Options) -> Result<()> {
     change.learn(&charter)?;
     change.ask([edge], Client::stop_edge)?;
     change.amend(Election::electors(&charter.layout).iter().copied())?;
+    // The log of what it has folded since a restore does not move with its ledgers.
+    let disk = match charter.restores.is_unfinished() {
+        true => {
+            "you must keep its disk until `cluster finish-restore`, since `restore --merge` needs it"
+        }
+        false => "its disk may be erased",
+    };
     let text = format!(
         "Edge {edge} has retired, handed over all that it held, and stopped. Its certificate is \
-         refused from now on, and its disk may be erased."
+         refused from now on, and {disk}."
     );
     change.conclude(text, json!({ "edge": edge, "handed_over": true }))
 }

@@ -129,6 +129,9 @@ pub fn report(
 ) -> Answer {
     let mut json = json!({ "state": reply.state, "token": reply.token, "edge": seat });
     let mut text = verdict(reply, asked, seat);
+    if reply.expired > 0 {
+        json["expired"] = reply.expired.into();
+    }
     if let Some((count, noun)) = written {
         json["written"] = count.into();
         text = format!("Wrote {}. {text}", counted(count, noun));

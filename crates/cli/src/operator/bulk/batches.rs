@@ -5,7 +5,7 @@
 //! while the last is being written. It is stamped then too, if the two only insert rows, and share no key.
 
 use std::{
-    collections::{BTreeMap, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     iter::Fuse,
     ops::Range,
     panic::resume_unwind,
@@ -35,9 +35,18 @@ const BATCH_OPERATIONS: usize = 2000;
 /// Well within what an edge takes from a role that writes only tallies.
 const BATCH_BYTES: usize = 512 << 10;
 
-/// The last line that was written, or `None` once the outcome is settled. Locked during a write.
-static LINES_DONE: Mutex<Option<usize>> = Mutex::new(None);
+/// `None` once the outcome is settled. Locked during a write.
+static LINES_DONE: Mutex<Option<LinesDone>> = Mutex::new(None);
 static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
+
+/// How far the input has been written.
+#[derive(Clone, Default)]
+struct LinesDone {
+    last: usize,
+    last_safe: usize,
+    /// The edges at which the lines between those two are only saved.
+    saved_at: BTreeSet<usize>,
+}
 
 /// The operations of some whole lines, which are written together.
 #[derive(Default)]
@@ -81,16 +90,17 @@ pub(super) fn write(
     progress: &ProgressBar,
 ) -> Result<Option<(usize, WriteReply)>> {
     let lines = lines.filter(|line| !line.as_ref().is_ok_and(|it| it.number <= skip));
-    let (mut written, mut lines_done, mut last) = (0, skip, None);
+    let mut lines_done = LinesDone { last: skip, last_safe: skip, ..LinesDone::default() };
+    let (mut written, mut last) = (0, None);
     let (mut bytes_max, mut next_stamp) = (BATCH_BYTES, None);
-    let ordered = ordered_variables(client).map_err(|error| stopped(&error.into(), skip))?;
+    let ordered = ordered_variables(client).map_err(|error| stopped(&error.into(), &lines_done))?;
     let mut queue =
         Queue { lines: lines.fuse(), ordered, unwritten: VecDeque::new(), failure: None };
-    stop_between_batches(skip, progress.clone())?;
+    stop_between_batches(lines_done.clone(), progress.clone())?;
     // Only a file has a length. A pipe may stay silent, and that must not hold up a batch's outcome.
     let reads_ahead = progress.length().is_some_and(|bytes| bytes > 0);
     loop {
-        let stopped = |error| stopped(&error, lines_done);
+        let stopped = |error| stopped(&error, &lines_done);
         let batch = queue.next_batch(bytes_max);
         let mut noted = LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner);
         *noted = None;
@@ -120,13 +130,14 @@ pub(super) fn write(
         // A proxy's limit is not known until it is met.
         let can_shrink = line_count > 1 && bytes_max > 0;
         if can_shrink && matches!(outcome, Err(Error::Refused { code: ErrorCode::TooLarge, .. })) {
-            (bytes_max, *noted) = (size_bytes.min(bytes_max) / 2, Some(lines_done));
+            (bytes_max, *noted) = (size_bytes.min(bytes_max) / 2, Some(lines_done.clone()));
             continue;
         }
         queue.unwritten.drain(..line_count);
         let reply = outcome.map_err(|error| match error {
             Error::InDoubt { .. } => {
-                anyhow!("{}\nThen go on with --skip {last_line}.", explain(error))
+                let (cause, risk) = (explain(error), lines_done.risk());
+                anyhow!("{cause}\nThen go on with --skip {last_line}.{risk}")
             }
             _ => stopped(locate(&error, &line_numbers)),
         })?;
@@ -136,8 +147,12 @@ pub(super) fn write(
         } else if client.seat() == seat {
             next_stamp = early_stamp;
         }
-        (written, lines_done) = (written + line_count, last_line);
-        *noted = Some(lines_done);
+        match wait {
+            Durability::Saved => _ = lines_done.saved_at.insert(client.seat()),
+            Durability::Safe => lines_done.last_safe = last_line,
+        }
+        (written, lines_done.last) = (written + line_count, last_line);
+        *noted = Some(lines_done.clone());
         let expired = reply.expired + last.map_or(0, |it: WriteReply| it.expired);
         last = Some(WriteReply { state: wait, expired, ..reply });
         progress.set_message(format!("{} written", counted(written, "line")));
@@ -167,13 +182,13 @@ fn inserted_key(ops: &[Operation], ordered: &BTreeMap<String, RelationSchema>) -
 
 /// Has Ctrl-C, SIGTERM and SIGHUP wait for the open batch, and then say where to go on from. The
 /// handler ends the process itself, since the main thread may be waiting for input.
-fn stop_between_batches(skip: usize, progress: ProgressBar) -> Result<()> {
-    *LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner) = Some(skip);
+fn stop_between_batches(skipped: LinesDone, progress: ProgressBar) -> Result<()> {
+    *LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner) = Some(skipped);
     Ok(signals::on(signals::STOP_OR_HANGUP, move |_| {
         IS_INTERRUPTED.store(true, Relaxed);
         progress.set_message("Settling the open batch");
         let noted = LINES_DONE.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(lines_done) = *noted {
+        if let Some(lines_done) = &*noted {
             progress.finish_and_clear();
             eprintln!("error: {}", stopped(&anyhow!("interrupted"), lines_done));
             process::exit(1);
@@ -246,11 +261,29 @@ fn locate(error: &Error, line_numbers: &[usize]) -> anyhow::Error {
     located.unwrap_or_else(|| anyhow!("{error}"))
 }
 
-fn stopped(error: &anyhow::Error, lines_done: usize) -> anyhow::Error {
-    match lines_done {
+fn stopped(error: &anyhow::Error, lines_done: &LinesDone) -> anyhow::Error {
+    let risk = lines_done.risk();
+    match lines_done.last {
         0 => anyhow!("{error:#}\nNothing was written."),
-        _ => anyhow!(
-            "{error:#}\nNothing after line {lines_done} was written. Go on with --skip {lines_done}."
+        last => anyhow!(
+            "{error:#}\nNothing after line {last} was written. Go on with --skip {last}.{risk}"
         ),
+    }
+}
+
+impl LinesDone {
+    /// A further line for any message that says where to go on, if some lines are not safe.
+    fn risk(&self) -> String {
+        let Self { last, last_safe, saved_at } = self;
+        if saved_at.is_empty() {
+            return String::new();
+        }
+        let edges =
+            Vec::from_iter(saved_at.iter().map(|seat| format!("edge {seat}"))).join(" and ");
+        format!(
+            "\nLines {} to {last} are only saved, at {edges}, and are lost if that disk is. \
+             First wait until `driftwood status` is well, and if a disk was lost, check for them.",
+            last_safe + 1
+        )
     }
 }
