@@ -332,3 +332,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Writes in order sent totals that had not changed](writes-in-order-sent-whole-buckets.md)
 - [A write in order showed without the one before](writes-overtook-their-tokens.md)
 - [A bad sector at the start of the log lost writes without a word](zeroed-log-header.md)
+- [A backup lacked safe writes that other edges had](backup-lacked-safe-writes.md)
+- [A busy webhook missed a row, and never retried another](webhook-missed-passing-rows.md)
+- [The schema hid who writes a table, and its generated defaults](schema-hid-writers-and-defaults.md)
+- [Commands left out what was at risk](commands-left-out-what-was-at-risk.md)

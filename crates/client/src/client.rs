@@ -204,6 +204,12 @@ impl Client {
         self.endpoint.post_bytes("/v1/export", request)
     }
 
+    /// The encoded `Holdings` of the edge that is asked next: all, or with batches only from `among`, unless
+    /// that is empty. Needs the role `administrator`.
+    pub fn holdings(&mut self, among: &[u8]) -> Result<Vec<u8>, Error> {
+        self.retrying(|client| client.endpoint.post_bytes("/v1/backup/holdings", among))
+    }
+
     /// A snapshot of the database of the edge that is asked next. Needs the role `administrator`.
     pub fn snapshot(&mut self) -> Result<Box<dyn Read + Send>, Error> {
         self.endpoint.stream("/v1/backup", Vec::new())

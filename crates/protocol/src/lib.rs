@@ -39,9 +39,9 @@ pub use charter::{
 };
 pub use check::{Check, Claims, Epoch, Ticket, Verdict};
 pub use edge::{
-    Caller, CellInDoubt, Doubts, Durability, Edge, LedgerStatus, Millis, Outage, Output, ReadToken,
-    RepairWait, Request, RequestId, Response, Salvage, SnapshotEdits, Staleness, Stamp, Status,
-    StoredForm, StoredRun, Stranded, Tuning, Write, copy_ledger, stored_edits, stored_runs,
+    Caller, CellInDoubt, Doubts, Durability, Edge, Holdings, LedgerStatus, Millis, Outage, Output,
+    ReadToken, RepairWait, Request, RequestId, Response, Salvage, SnapshotEdits, Staleness, Stamp,
+    Status, StoredForm, StoredRun, Stranded, Tuning, Write, copy_ledger, stored_edits, stored_runs,
 };
 pub use layout::{EdgeId, Layout, LayoutError, LedgerId, Stage};
 pub use migration::{STORAGE_VERSION, STORAGE_VERSIONS, migrate, version_by_records};

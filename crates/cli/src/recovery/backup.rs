@@ -1,7 +1,7 @@
-//! `driftwood backup`: a snapshot of one whole keeper of each ledger. Each has all the tables too.
+//! `driftwood backup`: a snapshot of one whole keeper of each ledger, and of any edge that has writes
+//! which those lack. Each has the tables too.
 
 use std::{
-    collections::BTreeMap,
     fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
@@ -22,6 +22,7 @@ use serde_json::json;
 
 use super::{
     Site,
+    holders::{Missing, Sources},
     manifest::{Manifest, Receipt, Snapshot, now_ms},
     wholeness::{check_no_ledger_is_short, has_whole_writes, may_have_mixed_writes},
 };
@@ -79,10 +80,16 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
     let _lock = claim(backup).with_context(|| format!("cannot back up to {}", backup.display()))?;
     let (cluster, era) = (folder.file().id, charter.era());
     let mut kept = sift(backup, |it| *resume && (it.cluster, it.era) == (cluster, era))?;
+    let (mut missing, chosen) = (Missing::find(&profile, &survey, &sources)?, sources.clone());
     leave_out_kept(&mut sources, &mut kept, backup)?;
+    let (late_holders, early_holders): (Vec<u16>, Vec<u16>) =
+        missing.holders.iter().partition(|edge| sources.contains_key(edge));
+    let is_kept = |edge: &u16| kept.iter().any(|it| it.snapshot.edge == *edge);
+    let others = early_holders.iter().filter(|edge| !is_kept(edge));
+    let others = Sources::from_iter(others.map(|&edge| (edge, Vec::new())));
 
     let style = ProgressStyle::with_template("{bar:40} {pos} of {len} snapshots, {eta} left")?;
-    let progress = ProgressBar::new(sources.len() as u64).with_style(style);
+    let progress = ProgressBar::new((others.len() + sources.len()) as u64).with_style(style);
     let take = |(edge, ledgers)| {
         let snapshot = take(&profile, backup, edge, ledgers, &charter.layout, began);
         progress.inc(1);
@@ -92,11 +99,27 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
         receipt.save(&Snapshot::folder(backup, edge)).map(|()| receipt)
     };
     let threads = ThreadPoolBuilder::new().num_threads(EDGES_AT_ONCE).build()?;
-    let taken: Result<Vec<_>> = threads.install(|| sources.into_par_iter().map(take).collect());
+    let take_all = |edges: Sources| -> Result<Vec<_>> {
+        threads.install(|| edges.into_par_iter().map(take).collect())
+    };
+    // A holder lets a batch go once its keepers have it, so the keepers are copied last.
+    let taken = take_all(others).and_then(|mut taken| {
+        missing.strike_what_is_still_held(&early_holders)?;
+        missing.strike_what_has_reached(&chosen)?;
+        taken.extend(take_all(sources)?);
+        missing.strike_what_is_still_held(&late_holders).map(|()| taken)
+    });
     progress.finish_and_clear();
+    let taken = taken?;
+    if !anyway && !missing.is_empty() {
+        sift(backup, |_| false)?;
+        bail!(
+            "some writes moved between edges while those were copied, and may be in no snapshot; try again"
+        );
+    }
     let began_ms = kept.iter().map(|it| it.began_ms).fold(began_ms, u64::min);
     let is_resumed = !kept.is_empty();
-    let snapshots = Vec::from_iter(kept.into_iter().chain(taken?).map(|it| it.snapshot));
+    let snapshots = Vec::from_iter(kept.into_iter().chain(taken).map(|it| it.snapshot));
     let last_era = Client::starting_at(&profile, informant)?.charter()?.era();
     ensure!(last_era == era, "the cluster changed meanwhile; try again");
     if !anyway
@@ -183,11 +206,7 @@ fn sift(backup: &Path, wanted: impl Fn(&Receipt) -> bool) -> Result<Vec<Receipt>
 
 /// Leaves in `sources` only the ledgers that no `kept` snapshot is the backup of. If the edge of a kept
 /// one is needed for another ledger, it is copied afresh, with the ledgers that it has been chosen for.
-fn leave_out_kept(
-    sources: &mut BTreeMap<u16, Vec<u16>>,
-    kept: &mut Vec<Receipt>,
-    backup: &Path,
-) -> Result<()> {
+fn leave_out_kept(sources: &mut Sources, kept: &mut Vec<Receipt>, backup: &Path) -> Result<()> {
     loop {
         let mut rest = sources.clone();
         rest.retain(|_, ledgers| {
@@ -202,18 +221,13 @@ fn leave_out_kept(
     }
 }
 
-/// The edges to copy, each with the ledgers that it is chosen for.
-fn choose_sources(
-    survey: &ClusterStatus,
-    layout: &Layout,
-    anyway: bool,
-) -> Result<BTreeMap<u16, Vec<u16>>> {
+fn choose_sources(survey: &ClusterStatus, layout: &Layout, anyway: bool) -> Result<Sources> {
     let well = survey.edges.iter().filter(|edge| edge.trouble.is_none());
     let books = well
         .flat_map(|edge| &edge.status)
         .flat_map(|it| it.ledgers.iter().map(|book| (it.edge, book)));
     let books = Vec::from_iter(books);
-    let mut sources = BTreeMap::<_, Vec<_>>::new();
+    let mut sources = Sources::new();
     for (&id, ledger) in &survey.ledgers {
         let established = Vec::from_iter(layout.established(LedgerId(id)));
         // A keeper to which a ledger is moving may have none of it until it has covered its mates.

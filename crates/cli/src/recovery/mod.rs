@@ -3,6 +3,7 @@
 mod backup;
 mod charter;
 mod doubts;
+mod holders;
 mod manifest;
 mod merge;
 mod rescue;

@@ -11,8 +11,13 @@ fn roles_of(method: &str, path: &str) -> Option<&'static [&'static str]> {
     Some(match (method, path) {
         (
             "post",
-            "/v1/charter" | "/v1/credentials" | "/v1/ledgers/seal" | "/v1/stop"
-            | "/v1/stop-waiting" | "/v1/confirm-date",
+            "/v1/charter"
+            | "/v1/credentials"
+            | "/v1/ledgers/seal"
+            | "/v1/stop"
+            | "/v1/stop-waiting"
+            | "/v1/confirm-date"
+            | "/v1/backup/holdings",
         )
         | ("get", "/v1/backup")
         | (_, "/v1/export" | "/v1/webhooks" | "/v1/webhooks/remove") => &["administrator"],

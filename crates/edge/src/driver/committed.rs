@@ -6,7 +6,7 @@ use std::{
 };
 
 use driftwood_flow::{App, Claims, Key, RelationId, Replica, SliceWatch, Value};
-use driftwood_protocol::{Edge, Millis, ReadToken, Refusal, Status, device::DeviceError};
+use driftwood_protocol::{Edge, Holdings, Millis, ReadToken, Refusal, Status, device::DeviceError};
 
 use super::{Feed, feed::Streamed, inbox::Read};
 use crate::{api::ErrorCode, failure::Failure};
@@ -38,6 +38,11 @@ impl Committed<'_> {
 
     pub fn is_date_outvoted(&self) -> bool {
         self.edge.is_date_outvoted()
+    }
+
+    /// All that the edge holds, or what it has of `among`.
+    pub fn holdings(&self, among: Option<Holdings>) -> Holdings {
+        among.map_or_else(|| self.edge.holdings(), |it| self.edge.holdings_among(it))
     }
 
     pub fn status(&self) -> Status {
@@ -154,7 +159,7 @@ impl Committed<'_> {
     }
 
     /// The recent changes of what `claims` may see of `relation`, which are recorded from the first call on.
-    pub fn feed(&mut self, claims: &Claims, relation: RelationId) -> Result<&Feed, Failure> {
+    pub fn feed(&mut self, claims: &Claims, relation: RelationId) -> Result<&mut Feed, Failure> {
         self.open_for(claims, relation)?;
         let is_late = !self.is_current();
         let app = self.edge.replica().app();

@@ -19,7 +19,8 @@ use axum::{
     http::header::{CONTENT_LENGTH, CONTENT_TYPE},
     response::IntoResponse,
 };
-use driftwood_protocol::Caller;
+use bytes::Bytes;
+use driftwood_protocol::{Caller, Holdings, Refusal};
 use futures_util::stream;
 use serde::Deserialize;
 use tokio::{sync::Mutex, task::spawn_blocking, time::sleep};
@@ -29,6 +30,8 @@ use super::{Shared, auth::require_administrator, body};
 use crate::{api::ErrorCode, failure::Failure};
 
 const CHUNK_BYTES: u64 = 256 << 10;
+/// The names of about half a million batches.
+const HOLDINGS_BYTES: usize = 24 << 20;
 /// How often a snapshot that is kept is dropped, if nobody has read it since the last time.
 const IDLE: Duration = Duration::from_secs(60);
 
@@ -97,6 +100,26 @@ pub(super) async fn backup(
     let headers =
         [(CONTENT_TYPE, "application/octet-stream".into()), (CONTENT_LENGTH, bytes.to_string())];
     Ok((headers, Body::from_stream(chunks)))
+}
+
+/// The edits and the unfolded batches that this edge has, by name
+///
+/// Needs the role `administrator`. `driftwood backup` asks every edge, so that its snapshots leave out no safe write.
+#[utoipa::path(
+    post, path = "/v1/backup/holdings", tag = "operate",
+    request_body(description = "Empty, or the encoded `Holdings` whose batches to look for", content(("application/octet-stream"))),
+    responses((status = OK, description = "Encoded `Holdings`", content(("application/octet-stream")))),
+)]
+pub(super) async fn holdings(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Bytes, Failure> {
+    require_administrator(&caller)?;
+    let among = service.receive(body, HOLDINGS_BYTES).await?;
+    let among = (!among.is_empty()).then(|| Holdings::decode(&among));
+    let among = among.transpose().map_err(Refusal::from)?;
+    Ok(service.inbox.read(move |committed| Ok(committed.holdings(among))).await?.encode())
 }
 
 async fn find_or_take(

@@ -180,6 +180,7 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(administer::stop_waiting))
         .routes(routes!(administer::confirm_date))
         .routes(routes!(backup::backup))
+        .routes(routes!(backup::holdings))
         .routes(routes!(export::source, export::drain))
         .routes(routes!(webhooks::list_webhooks, webhooks::add_webhook))
         .routes(routes!(webhooks::remove_webhook))

@@ -641,6 +641,10 @@ impl Ledgers {
         self.books.get(&ledger).is_some_and(|book| book.has_folded(writer, run))
     }
 
+    pub fn held(&self) -> impl Iterator<Item = BatchId> {
+        self.pending.ids()
+    }
+
     pub fn carried(&self) -> BTreeSet<LedgerId> {
         self.pending.ids().map(|id| id.ledger).filter(|id| !self.books.contains_key(id)).collect()
     }
