@@ -34,11 +34,14 @@ pub fn run(Options { name, snapshot, cursor, connection }: Options) -> Result<()
     let mut changes = client.changes(&name, cursor);
     // The rows so far, while a snapshot is arriving.
     let mut snapshot_rows = None;
-    let (mut may_be_older, mut is_late) = (false, false);
+    let (mut may_be_older, mut is_late, mut has_streamed) = (false, false, false);
     while let Some(event) = changes.next() {
         let event = match event {
-            Err(Error::Refused { code: ErrorCode::Behind | ErrorCode::Conflict, message })
-                if changes.cursor().is_some() =>
+            Err(Error::Refused { code, message })
+                if changes.cursor().is_some()
+                    && (matches!(code, ErrorCode::Behind | ErrorCode::Conflict)
+                        // An edge's own cursor is invalid once the seal key has been rotated.
+                        || code == ErrorCode::Invalid && has_streamed) =>
             {
                 eprintln!("Cannot resume ({message}). Starting afresh: the rows may be older.");
                 client.forget_read_tokens();
@@ -47,6 +50,7 @@ pub fn run(Options { name, snapshot, cursor, connection }: Options) -> Result<()
             }
             event => event?,
         };
+        has_streamed = true;
         if event != Event::Reset && is_late != changes.is_late() {
             is_late = changes.is_late();
             match is_late {
