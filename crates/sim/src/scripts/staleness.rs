@@ -91,9 +91,12 @@ fn no_stale_list_is_current_just_after_a_split_and_each_side_soon_has_current_on
         let stale = world.watch_lists(&every(6, 0), &side)?;
         // On short links, new contacts may report before any count is five seconds old.
         assert!(stale > 0 || capacity.is_none(), "no list was stale");
-        every(1, 0)
-            .into_iter()
-            .try_for_each(|edge| world.calls_lists_current(edge).map(|it| assert!(it)))
+        every(1, 0).into_iter().try_for_each(|edge| {
+            let is_current = world.calls_lists_current(edge)?;
+            let why = world.core(edge).staleness(world.now);
+            assert!(is_current, "edge {edge}, {capacity:?}: {why:?}");
+            Ok(())
+        })
     })
 }
 

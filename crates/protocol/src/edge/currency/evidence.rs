@@ -214,6 +214,10 @@ impl Currency {
         self.peers.get(&peer).is_some_and(|it| it.hears_us == Some(true) && it.silent_at.is_none())
     }
 
+    pub(super) fn is_long_silent(&self, peer: EdgeId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.quiet_rounds >= 2 * SILENT_ROUNDS + 2)
+    }
+
     pub(super) fn silent_at(&self, peer: EdgeId) -> Option<Millis> {
         self.peers.get(&peer)?.silent_at
     }

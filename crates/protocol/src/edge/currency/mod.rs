@@ -77,6 +77,8 @@ impl Edge {
     /// The time that none of its reports may be newer than.
     pub(super) fn vouches_until(&self, now: Millis) -> Option<Millis> {
         let passed_on = self.watermarks().filter_map(|(source, as_of)| match source {
+            // A silence is dated by the last round, which would age a report at a deadline.
+            Source::Mate(it) | Source::Book(it) if self.currency.silent_at(it).is_some() => None,
             // Each level of the tree would otherwise add a hello's age to that of the report.
             Source::Peer(_) => as_of.filter(|_| !is_recent(as_of, now)),
             _ => Some(as_of.unwrap_or(0)),
@@ -121,7 +123,9 @@ impl Edge {
     /// Whether its watchers would do better at one of its mates, however prompt it is.
     pub(super) fn lacks_mates_counts(&self, now: Millis) -> bool {
         self.uncovered_mates().any(|mate| self.links.is_alive(mate, now))
+            // In a split it seems so too, until linked edges have heard of the silences.
             || self.is_cut_from_its_mates(now)
+                && self.neighbours.mates.iter().any(|&mate| self.currency.is_long_silent(mate))
     }
 
     /// Whether [`Self::vouches_until`] rests on what each mate has said, and on no mate's silence.
