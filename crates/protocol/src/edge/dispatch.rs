@@ -313,7 +313,7 @@ impl Edge {
             Message::KeepBounds(batch, bounds) => {
                 own_adds.hear(&bounds, ledgers, tree, io);
                 if tree.has_overlay() && ledgers.holds(batch) {
-                    ledgers.note_overlaid(batch, false, io);
+                    ledgers.note_overlaid(batch, io);
                 }
                 io.send(from, Message::TotalsKept(batch));
             }

@@ -58,6 +58,10 @@ struct Baseline(Vec<(Scope, Vec<u64>)>);
 /// An add whose client has not been answered yet.
 pub(super) struct OwnAdd {
     id: BatchId,
+    updates: Updates,
+    /// Those of its stamps that are to be shown.
+    pub stamps: Runs,
+    /// For each cell of its updates, the slot and what they all come to.
     slots: Vec<Slot>,
     amounts: Vec<u64>,
     /// Totals that do not count it.
@@ -94,16 +98,17 @@ impl OwnAdd {
         closed.redirect(&mut self.slots);
     }
 
-    /// Has it add only those of its `updates` that are under other `stamps`.
-    pub fn leave_out(&mut self, stamps: &Runs, updates: &Updates, tree: &Tree) {
-        let Self { id, slots, amounts, .. } = self;
-        amounts.fill(0);
-        for run in Runs::from(id.run()).without(stamps.iter()).iter() {
+    /// What its updates under these `stamps` come to in each cell.
+    fn amounts_within(&self, stamps: &Runs, tree: &Tree) -> Vec<u64> {
+        let Self { id, updates, slots, .. } = self;
+        let mut amounts = vec![0; slots.len()];
+        for run in stamps.iter() {
             let places = (run.after - id.after) as usize..(run.last - id.after) as usize;
             updates.each(places, |at, amount| {
                 amounts[at] = tree.cells.combine(slots[at]).apply(amounts[at], amount);
             });
         }
+        amounts
     }
 
     /// Lowers its priors to what reads see, so that it brings no count but its own.
@@ -116,9 +121,10 @@ impl OwnAdd {
         }
     }
 
-    /// What it adds to each cell of its `updates` that is a sum.
-    pub fn sums(&self, updates: &Updates, tree: &Tree) -> Vec<(Cell, u64)> {
-        let amounts = updates.cells().iter().zip(self.amounts.iter().copied()).zip(&self.slots);
+    /// What it adds to each of its cells that is a sum.
+    pub fn sums(&self, tree: &Tree) -> Vec<(Cell, u64)> {
+        let amounts =
+            self.updates.cells().iter().zip(self.amounts.iter().copied()).zip(&self.slots);
         amounts
             .filter(|&(_, &slot)| tree.cells.combine(slot) == Combine::Sum)
             .map(|it| it.0)
@@ -243,10 +249,6 @@ impl OwnAdds {
         tree: &mut Tree,
     ) -> Option<OwnAdd> {
         let slots = tree.cells.slots(updates.cells())?;
-        let mut amounts = vec![0; slots.len()];
-        updates.each(0..updates.len(), |at, amount| {
-            amounts[at] = tree.cells.combine(slots[at]).apply(amounts[at], amount);
-        });
         let remembered = priors.and_then(|_| self.prepared.iter().rfind(|it| it.0 == id));
         let is_prepared = priors.is_some();
         let priors = match (remembered, priors) {
@@ -259,19 +261,23 @@ impl OwnAdds {
             }
             (None, None) => Baseline::shown(id.ledger, updates, tree),
         };
-        Some(OwnAdd {
+        let mut add = OwnAdd {
             id,
+            updates: updates.clone(),
+            stamps: id.run().into(),
             slots,
-            amounts,
+            amounts: Vec::new(),
             priors,
             is_prepared,
             may_outlive_priors: false,
             is_capped: false,
-        })
+        };
+        add.amounts = add.amounts_within(&add.stamps, tree);
+        Some(add)
     }
 
-    /// Has reads see an add. It `is_counted` if a keeper has raised this edge's totals by it. Returns the
-    /// slots of its cells.
+    /// Has reads see an add, but for the stamps that the overlay has already. It `is_counted` if a keeper has raised
+    /// this edge's totals by it. Returns the slots of its cells.
     pub fn show(
         &mut self,
         add: OwnAdd,
@@ -280,7 +286,12 @@ impl OwnAdds {
         tree: &mut Tree,
         io: &mut Io,
     ) -> Vec<Slot> {
-        let OwnAdd { id, slots, amounts, priors, is_prepared, may_outlive_priors, is_capped } = add;
+        // A stamp may be committed again, a device may relay any write, and it cuts its batches anew for each edge.
+        let fresh = add.stamps.without(ledgers.overlaid_stamps(add.id).iter());
+        let fresh_amounts = add.amounts_within(&fresh, tree);
+        let OwnAdd {
+            id, slots, amounts, priors, is_prepared, may_outlive_priors, is_capped, ..
+        } = add;
         // The keeper has gathered what is left since. To bring back more would hide as many later adds.
         if is_counted && may_outlive_priors {
             return slots;
@@ -299,36 +310,43 @@ impl OwnAdds {
         if ledgers.may_have_lost_past(id.ledger) {
             return slots;
         }
-        if hidden.is_empty() || is_prepared && Ledgers::was_overlaid(id, io.disk) {
+        if hidden.is_empty() || is_prepared && fresh.is_empty() {
             return slots;
         }
         io.note("adds_overlaid");
         for at in hidden {
-            tree.show_add(slots[at], amounts[at], priors.of_cell(at), io.disk);
+            tree.show_add(slots[at], fresh_amounts[at], priors.of_cell(at), io.disk);
+            // A device has relayed this write while it waited for a keeper, and brought no priors.
+            for (scope, prior) in priors.of_cell(at).filter(|_| fresh.is_empty()) {
+                let total = tree.cells.combine(slots[at]).apply(prior, amounts[at]);
+                tree.raise_bound(slots[at], scope, total, io.disk);
+            }
         }
-        ledgers.note_overlaid(id, is_prepared, io);
+        ledgers.note_adds_overlaid(id, &fresh, io);
         self.folded_rounds = 0;
         slots
     }
 
-    /// Has reads see what a device's batch writes to cells that merge by max. Its adds have no priors.
+    /// Has reads see what these `stamps` of a device's batch write to cells that merge by max. Its adds have no priors.
     pub fn show_levels(
         &mut self,
         id: BatchId,
+        stamps: &Runs,
         updates: &Updates,
         ledgers: &mut Ledgers,
         tree: &mut Tree,
         io: &mut Io,
     ) {
-        let mut levels =
-            self.begin(id, updates, None, tree).map_or(Vec::new(), |it| it.levels(tree));
+        let Some(mut add) = self.begin(id, updates, None, tree) else { return };
+        add.amounts = add.amounts_within(stamps, tree);
+        let mut levels = add.levels(tree);
         levels.retain(|&(slot, level)| tree.shown_at(slot) < level);
         for &(slot, level) in &levels {
             tree.show_add(slot, level, std::iter::empty(), io.disk);
         }
         if !levels.is_empty() {
             io.note("levels_overlaid");
-            ledgers.note_overlaid(id, false, io);
+            ledgers.note_overlaid(id, io);
             self.folded_rounds = 0;
         }
     }
@@ -336,9 +354,7 @@ impl OwnAdds {
     /// Has reads see what another edge's do.
     pub fn hear(&mut self, bounds: &Bounds, ledgers: &mut Ledgers, tree: &mut Tree, io: &mut Io) {
         if tree.hear_bounds(&bounds.totals, io.disk) {
-            bounds
-                .future_ledger
-                .inspect(|&it| ledgers.note_overlaid(BatchId::first_of(it), false, io));
+            bounds.future_ledger.inspect(|&it| ledgers.note_overlaid(BatchId::first_of(it), io));
             self.folded_rounds = 0;
         }
     }
@@ -405,6 +421,6 @@ impl OwnAdds {
         } else {
             tree.absorb_overlay(io.disk);
         }
-        Ledgers::forget_overlaid(io.disk);
+        ledgers.forget_overlaid(io.disk);
     }
 }

@@ -194,7 +194,7 @@ impl Salvage {
 pub struct Stranded {
     /// One for each batch. Each counts once, however often it is committed.
     pub stamps: Vec<Stamp>,
-    /// How many batches are left out, since their writes also edited tables.
+    /// How many batches are left out, since they are of servers' writes that also edited tables.
     pub with_edits: usize,
 }
 
@@ -209,6 +209,9 @@ impl Stranded {
             // Only a device's is known to be a whole write, since the log keeps no edits.
             batches.extend(folded.into_iter().filter(|batch| batch.id.digest.is_some()));
         }
+        // A device's batch has its rows among its updates, and the edge that takes it makes a new edit of them.
+        let of_devices = batches.iter_mut().filter(|batch| batch.id.digest.is_some());
+        of_devices.for_each(|batch| batch.edits.clear());
         let (with_edits, batches): (Vec<_>, _) =
             batches.into_iter().partition(Enclosure::has_edits);
         let stamp = |batch: Batch| {

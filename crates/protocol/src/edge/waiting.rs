@@ -10,7 +10,7 @@ use driftwood_lattice::Lattice;
 
 use super::{
     Io, State,
-    clients::rows::{take_admitted_rows, take_rows_of_twins},
+    clients::calls::{take_admitted_rows, take_rows_of_twins},
     edits::{Enclosure, Grounds, rests_on_overlay},
     ledger::Ledgers,
 };

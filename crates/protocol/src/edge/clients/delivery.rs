@@ -1,5 +1,6 @@
 //! One client's batch, from its arrival until there is something to tell the client.
 
+use super::calls::{self, Taken, TakenRows};
 use crate::{
     EdgeId, Mark, Millis, Receipt, Run, Standing, Updates,
     batch::{Batch, BatchId},
@@ -26,8 +27,9 @@ pub(super) struct Delivery {
     in_doubt: Runs,
     /// For another ledger's batch: this edge's totals reflect it only once a keeper has answered.
     inquiry: Option<Inquiry>,
-    /// Another ledger's batch, if it writes to a cell that merges by max.
-    with_levels: Option<Updates>,
+    /// A device's batch for another ledger, until it is known whether some of its calls must show without a keeper.
+    unshown: Option<(Batch, Updates)>,
+    rows: Option<TakenRows>,
     answer: Option<Standing>,
     /// The totals that came with it.
     totals: Option<KeepersTotals>,
@@ -79,14 +81,14 @@ pub(super) enum Visibility {
 
 impl Delivery {
     pub fn start(
-        batch: Batch,
+        mut batch: Batch,
         updates: &Updates,
         reflection: Reflection,
         state: &mut State,
         io: &mut Io,
     ) -> Self {
         let id = batch.id;
-        let forked = state.ledgers.take(&batch, updates, None, &mut state.tree, io);
+        let Taken { is_forked: forked, rows } = calls::take(&mut batch, updates, state, io);
         let State { edits, ledgers, tree, .. } = state;
         match reflection {
             Reflection::Counts => drop(ledgers.reflect(id, updates, tree)),
@@ -97,8 +99,12 @@ impl Delivery {
             let untried = state.ledgers.keepers_to_try(id.ledger, io).into_iter().rev().collect();
             Inquiry { batch, untried, asked: None }
         });
-        let with_levels = inquiry.is_some() && state.tree.cells.has_levels(updates.cells());
-        let with_levels = with_levels.then(|| updates.clone());
+        let needs_no_keeper = |batch: &&Batch| {
+            batch.id.digest.is_some() && state.tree.cells.has_levels(updates.cells())
+                || calls::has_device_rows(id, updates, &state.edits.vocabulary)
+        };
+        let unshown = inquiry.as_ref().map(|it| &it.batch).filter(needs_no_keeper);
+        let unshown = unshown.map(|batch| (batch.clone(), updates.clone()));
         let was_sealed = state.ledgers.is_sealed(id.ledger);
         let under_seal = state.ledgers.runs_under_seal(id, updates, &mut state.tree.cells);
         // A new batch is on its way to the keepers, whose answers confirm it.
@@ -112,7 +118,8 @@ impl Delivery {
             under_seal,
             in_doubt: Runs::default(),
             inquiry,
-            with_levels,
+            unshown,
+            rows,
             answer,
             totals: None,
             further,
@@ -183,17 +190,27 @@ impl Delivery {
         !ledgers.speaks_for(self.id.ledger) && self.answer.is_none()
     }
 
-    /// If no keeper has answered, has this edge show its writes to sets, flags, maxima and minima, as it does a
-    /// stamp's. So a later write here counts on from them. Devices and other edges get them once they are safe.
-    pub fn show_levels(&self, state: &mut State, io: &mut Io) {
-        let State { ledgers, tree, own_adds, .. } = state;
-        if let Some(updates) = &self.with_levels
+    /// Once no keeper has answered in time, or the client `gives_up`, shows the calls that need none.
+    pub fn show_unanswered(&mut self, gives_up: bool, state: &mut State, io: &mut Io) {
+        let (ledgers, is_due) = (&state.ledgers, gives_up || self.is_reflected());
+        if let Some((batch, updates)) = self.unshown.take_if(|_| is_due)
             && self.is_unanswered(ledgers)
             && ledgers.can_count(self.id.ledger)
             && !ledgers.is_sealed(self.id.ledger)
+            && let Some(dots) = calls::show_unanswered(&batch, &updates, state, io)
         {
-            own_adds.show_levels(self.id, updates, ledgers, tree, io);
+            self.rows = Some(TakenRows::Shown(dots));
         }
+    }
+
+    /// Whether only a keeper can show some of its rows.
+    pub fn has_rows_for_keepers(&self) -> bool {
+        matches!(self.rows, Some(TakenRows::LeftToKeepers(_)))
+    }
+
+    /// Whether devices are sent the rows that it has brought.
+    pub fn are_rows_published(&self, state: &State) -> bool {
+        self.rows.as_ref().is_none_or(|rows| rows.are_published(&state.edits))
     }
 
     /// Whether the counts that devices are sent have this batch.

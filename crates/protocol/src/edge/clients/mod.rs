@@ -5,6 +5,7 @@
 
 mod admission;
 mod basis;
+pub(super) mod calls;
 mod check;
 mod debts;
 mod delivery;
@@ -226,8 +227,11 @@ impl Clients {
         }
         self.debts.sweep(io.disk, io.now);
         let answers = state.ledgers.take_answers();
-        for delivery in self.waiting.iter_mut().flat_map(|(_, _, open)| open.deliveries()) {
-            delivery.poll(&answers, state, io);
+        for (_, deadline, open) in &mut self.waiting {
+            for delivery in open.deliveries() {
+                delivery.poll(&answers, state, io);
+                delivery.show_unanswered(is_cut_off || *deadline <= io.now, state, io);
+            }
         }
         for (_, deadline, open) in &mut self.waiting {
             match open {

@@ -16,7 +16,6 @@ use super::{
     delivery::{Delivery, Reflection, Visibility},
     lookup::Lookup,
     pace::{Pace, Price, excess_ms},
-    rows::TakenRows,
     tied,
 };
 use crate::{
@@ -37,8 +36,6 @@ pub(super) struct OpenSync {
     /// How many uploads are [held](super::unjudged) in place of those.
     held: usize,
     declined: Vec<Declined>,
-    /// Each with the place of its upload.
-    rows: Vec<(usize, TakenRows)>,
     pub lookups: Vec<Lookup>,
     account: AccountId,
     downloads: Vec<download::Request>,
@@ -114,7 +111,7 @@ impl OpenSync {
         for it in admitted.drain(..held) {
             state.unjudged.hold(&it, &rights, &state.amendments.charter, io);
         }
-        let mut batches = Vec::from_iter(admitted.into_iter().map(|it| (it.batch, it.updates)));
+        let batches = Vec::from_iter(admitted.into_iter().map(|it| (it.batch, it.updates)));
         let check = request.check.zip(claimed).map(|(check, claimed)| {
             OpenCheck::start(*check, &claimed, caller, pace.debts, state, io)
         });
@@ -153,10 +150,6 @@ impl OpenSync {
         let notes = withdrawals.map(|it| (Ledgers::note_up_to(it.0.id), Updates::default()));
         let notes = Vec::from_iter(notes);
         let note_count = notes.len();
-        let take_rows = |(place, (batch, updates)): (_, &mut (_, _))| {
-            Some((place, TakenRows::take(batch, updates, state, io)?))
-        };
-        let rows = batches.iter_mut().enumerate().filter_map(take_rows).collect();
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, state, io);
         let mut deliveries = Vec::from_iter(notes.into_iter().chain(batches).map(start));
         deliveries.rotate_left(note_count);
@@ -165,7 +158,6 @@ impl OpenSync {
             prices,
             held,
             declined,
-            rows,
             lookups,
             account: AccountId::of(caller, Account::Writes),
             downloads: request.downloads,
@@ -202,14 +194,12 @@ impl OpenSync {
             return false;
         }
         let is_hopeless = |it: &Delivery| hears_no_member && it.awaits_only_confirmation();
-        let has_rows = |(place, rows): &(usize, TakenRows)| {
-            rows.are_published(&state.edits)
-                || self.deliveries[*place].is_unanswered(&state.ledgers)
-        };
+        let has_rows =
+            |it: &Delivery| it.are_rows_published(state) || it.is_unanswered(&state.ledgers);
         self.deliveries
             .iter()
             .all(|delivery| delivery.is_published(&state.ledgers) || is_hopeless(delivery))
-            && (hears_no_member || self.rows.iter().all(has_rows))
+            && (hears_no_member || self.deliveries.iter().all(has_rows))
             && !self.lookups.iter().any(Lookup::is_waiting)
             && self.check.as_ref().is_none_or(OpenCheck::is_ready)
             && (self.patient_until <= now || self.coverage(state) != Coverage::Lacking)
@@ -312,7 +302,6 @@ impl OpenSync {
         state: &mut State,
         io: &mut Io,
     ) -> Vec<Bytes> {
-        self.deliveries.iter().for_each(|it| it.show_levels(state, io));
         let relay = if has_lists { self.relay(state, io) } else { RelayReply::default() };
         let wants_edits = matches!(relay.coverage, Coverage::Wants(_));
         let is_ahead = relay.coverage == Coverage::Lacking;
@@ -393,7 +382,7 @@ impl OpenSync {
         };
         let pieces = downloads.map(answer).collect();
         reply.lacks_own_updates |= has_lists && self.has_uncounted_news(state, io);
-        reply.lacks_own_updates |= self.rows.iter().any(|it| !it.1.are_published(&state.edits));
+        reply.lacks_own_updates |= !self.deliveries.iter().all(|it| it.are_rows_published(state));
         reply.encode(pieces)
     }
 

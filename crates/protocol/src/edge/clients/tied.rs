@@ -7,13 +7,13 @@ use bytes::Bytes;
 use driftwood_flow::Catalog;
 use driftwood_lattice::{Dot, DotSet, Lattice};
 
+use super::calls::stamps_with_edit;
 use crate::{
     Updates,
     batch::Batch,
     edge::{
         Io, State,
         edits::{Order, Permit, enclose, entwine, rests_on_overlay},
-        ledger::Ledgers,
         own_adds::Priors,
         tree::{Slot, Tree},
     },
@@ -114,15 +114,14 @@ impl Unshown {
 /// Takes the batch of an edit that a device has just relayed. Without a keeper, its adds show as those of a stamp
 /// that has no priors.
 pub(super) fn take_relayed(batch: &Batch, updates: &Updates, state: &mut State, io: &mut Io) {
-    let State { ledgers, tree, own_adds, views, .. } = state;
+    let State { edits, ledgers, tree, own_adds, views, .. } = state;
     let add = own_adds.begin(batch.id, updates, Some(&Priors::default()), tree);
     ledgers.take(batch, updates, None, tree, io);
     ledgers.count_waiting(batch.id, tree, io);
     ledgers.reflect(batch.id, updates, tree);
     let uncounted = add.filter(|_| !ledgers.shows_counts_of(batch.id.ledger));
     let slots = uncounted.map(|mut add| {
-        // A device cuts its batches anew for each edge, so two may overlap.
-        add.leave_out(&Ledgers::overlaid_stamps(batch.id, io.disk), updates, tree);
+        add.stamps = stamps_with_edit(batch.id, updates, &edits.vocabulary);
         own_adds.show(add, false, ledgers, tree, io)
     });
     io.tie(is_overlaid(&slots.unwrap_or_default(), tree));

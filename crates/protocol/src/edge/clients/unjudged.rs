@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     admission::{Admitted, Rights},
-    rows::TakenRows,
+    calls,
 };
 use crate::{
     Caller, Charter, LedgerId, Mark, OpenError, SavedUnder, Storage, Updates, Upload, WriterId,
@@ -129,10 +129,7 @@ impl Unjudged {
             let Some(key) = state.unjudged.keys.pop_first() else { return };
             let record = io.disk.get(&key).and_then(|it| stored::decode::<Record>(&it).ok());
             match require(record, "unjudged upload", io.disk).and_then(|it| it.judge(state)) {
-                Some((mut batch, updates)) => {
-                    TakenRows::take(&mut batch, &updates, state, io);
-                    state.ledgers.take(&batch, &updates, None, &mut state.tree, io);
-                }
+                Some((mut batch, updates)) => drop(calls::take(&mut batch, &updates, state, io)),
                 None => io.note("unjudged_uploads_dropped"),
             }
             io.disk.delete(&key);
@@ -153,9 +150,7 @@ pub(in crate::edge) fn unjudged_batches(
     let batches: Vec<_> =
         Option::from_iter(batches).ok_or(OpenError::Damaged("unjudged upload"))?;
     let is_declared = |it: &Updates| it.cells().groups().iter().all(|it| it.kind(app).is_some());
-    // No edit has the rows in these, so they stay with their devices, which have been told nothing.
-    let is_taken = |it: &Updates| is_declared(it) && it.row_writes(app).is_empty();
-    Ok(batches.into_iter().filter(|it| is_taken(&it.1)).map(|it| it.0).collect())
+    Ok(batches.into_iter().filter(|it| is_declared(&it.1)).map(|it| it.0).collect())
 }
 
 impl Record {

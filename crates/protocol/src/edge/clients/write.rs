@@ -398,12 +398,15 @@ impl OpenWrite {
             }
         }
         let amounts = add.as_ref().filter(|_| updates.cells().len() <= ReadToken::LEVELS_MAX);
-        let amounts = amounts.map(|it| it.sums(&updates, &state.tree)).unwrap_or_default();
+        let amounts = amounts.map(|it| it.sums(&state.tree)).unwrap_or_default();
         let delivery = stamp
             .batch
             .map(|batch| Delivery::start(*batch, &updates, Reflection::Counts, state, io));
+        // A device's batch, which `rescue` has brought. Its adds must not show without its rows.
+        add.take_if(|_| delivery.iter().any(Delivery::has_rows_for_keepers));
         // This edge has reached the token, though another that has sent it the same stamp may not have.
-        delivery.iter().for_each(|it| state.ledgers.count_waiting(it.id, &mut state.tree, io));
+        let of_servers = delivery.iter().filter(|it| it.id.digest.is_none());
+        of_servers.for_each(|it| state.ledgers.count_waiting(it.id, &mut state.tree, io));
         let batches_before = if delivery.is_some() { state.ledgers.progress().0 } else { 0 };
         let mut write = Self {
             delivery,

@@ -49,6 +49,7 @@ pub(super) use replication::backlog_age::Owed;
 use replication::copying::Recopy;
 pub(super) use replication::exchange::{Holding, Offered};
 use replication::merging::Merging;
+use replication::overlaid::Overlaid;
 use replication::receipts::Receipts;
 use replication::retry_queue::{RetryKind, RetryQueue};
 use state::{Event, Keeper, Pact, Past, Pledge};
@@ -63,7 +64,7 @@ use super::{
 };
 use crate::{
     Charter, EdgeId, Home, Layout, LedgerId, LedgerStatus, Mark, Millis, OpenError, Restores,
-    Standing, Updates, WriterId,
+    Standing, Updates,
     batch::{Batch, BatchId},
     ranges::Runs,
 };
@@ -93,8 +94,7 @@ pub(super) struct Ledgers {
     merging: Merging,
     /// The lone batches that the tree has and no book does: of books that are gone.
     former: Withheld,
-    /// For each writer with an add in the tree's overlay that may not be folded yet, the end of its last.
-    overlaid: BTreeMap<(LedgerId, WriterId), u64>,
+    overlaid: Overlaid,
     has_released: bool,
     shortfalls: Shortfalls,
     retry_queues: BTreeMap<EdgeId, RetryQueue>,
@@ -154,7 +154,7 @@ impl Ledgers {
             tuning,
             pending: PendingLog::open(io.disk, io.now + RETRY_MS)?,
             seals: Self::decode_seals(&charter.seals, &BTreeMap::new(), &mut tree.cells),
-            overlaid: Self::load_overlaid(io.disk)?,
+            overlaid: Overlaid::open(io.disk)?,
             arrivals_before_files: u64::MAX,
             late_twins: Vec::new(),
             ..Self::default()

@@ -314,13 +314,8 @@ impl Tree {
         self.overlay.changes != changes
     }
 
-    pub(super) fn raise_bound(
-        &mut self,
-        slot: Slot,
-        scope: Scope,
-        total: u64,
-        disk: &mut dyn Storage,
-    ) {
+    /// Has reads see at least `total`.
+    pub fn raise_bound(&mut self, slot: Slot, scope: Scope, total: u64, disk: &mut dyn Storage) {
         match self.cells.combine(slot) {
             Combine::Sum => self.show_add(slot, 0, [(scope, total)].into_iter(), disk),
             Combine::Max => self.show_add(slot, total, std::iter::empty(), disk),

@@ -6,6 +6,7 @@ pub(super) mod copying;
 pub(super) mod draining;
 pub(super) mod exchange;
 pub(super) mod merging;
+pub(super) mod overlaid;
 mod paging;
 pub(super) mod receipts;
 pub(super) mod retry_queue;
