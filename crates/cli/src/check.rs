@@ -130,10 +130,24 @@ pub fn warnings(app: &App, changes: &[Change]) -> Vec<String> {
             )
         })
     });
+    let roles = app.roles().into_iter().filter(|role| !app.may_write_tables(role));
+    let pairs =
+        roles.flat_map(|role| app.relations().map(move |(view, it)| (role, view, &it.name)));
+    let late = pairs.filter(|&(role, view, _)| {
+        app.may_read(role, view)
+            && app.reads_rows_of(role, view)
+            && app.inputs_for_own_rows(role, view).is_none()
+    });
+    let late = late.map(|(role, _, view)| {
+        format!(
+            "`{view}` reads more than a device of `{role}` is sent, so it shows that device's own rows only after a sync."
+        )
+    });
     let all = keyless
         .chain(mixed)
         .chain(unmatched)
         .chain(unsliced)
+        .chain(late)
         .chain(changes.iter().flat_map(Change::cautions));
     all.map(|text| format!("warning: {text}")).collect()
 }

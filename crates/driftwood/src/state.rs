@@ -129,7 +129,8 @@ impl State {
 
     /// Forgets a subscription, and loads the rest again.
     pub(crate) fn unsubscribe(&mut self, relation: RelationId) -> Result<(), Error> {
-        if self.core()?.subscribed().any(|held| held == relation) {
+        let feed = self.core()?.holder().app().feed_of(relation);
+        if self.core()?.subscribed().any(|held| held == feed) {
             let (core, commit) = (self.take_core()?, Commit::Now(Term::Lasting));
             match self.commit(commit, |disk| core.unsubscribe(disk, relation)) {
                 Err(Error::Store(StoreError::Full)) => {

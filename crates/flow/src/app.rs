@@ -42,6 +42,8 @@ pub struct App {
     pub(crate) first_plans: BTreeMap<RelationId, Relation>,
     /// The views whose editions have been [narrowed](edition::narrow), each with the form before.
     pub(crate) wide_forms: BTreeMap<RelationId, u32>,
+    /// The views that release `c662031f` cannot compile from their text.
+    pub(crate) later_views: BTreeSet<RelationId>,
     /// The roles and views that are granted `WITH UNMATCHED ROWS`. That changes nothing that is
     /// sent, so it is no part of the digest.
     pub(crate) unmatched_grants: BTreeSet<(String, RelationId)>,

@@ -49,7 +49,7 @@ impl Claims {
         Self { role: role.into(), ..self.clone() }
     }
 
-    pub(crate) fn role(&self) -> &str {
+    pub fn role(&self) -> &str {
         &self.role
     }
 

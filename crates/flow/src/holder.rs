@@ -6,6 +6,7 @@
 
 mod days;
 mod rows;
+mod sources;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,10 +15,12 @@ use std::{
 
 use driftwood_lattice::Level;
 
+use self::sources::Derived;
+pub use self::sources::Shortfall;
 use crate::{
-    App, Claims, Definition, Derivation, Key, LargeJoin, Likeness, Relation, RelationId, Row, Rows,
-    Step, ViewState,
-    graph::{Batch, PASS_CHANGES_MAX, Purpose, Sign},
+    App, Claims, Definition, Derivation, Key, LargeJoin, Likeness, Plan, Policy, RelationId, Row,
+    Rows, Step, Value, ViewState,
+    graph::{Batch, PASS_CHANGES_MAX, Sign},
     inputs::tallies::Tallies,
     read::{Form, Watches},
     view::{
@@ -60,12 +63,16 @@ pub struct Holder {
     held: BTreeMap<RelationId, Held>,
     /// The held relations whose first whole state has yet to come.
     awaited: BTreeSet<RelationId>,
-    /// The views that are not held or are awaited, but whose variables are all held.
+    /// The views that it [derives](sources) from held variables, and the graphs that do so.
+    derived: BTreeMap<RelationId, Derived>,
     computed: Vec<Maintained>,
     watches: Watches,
     claims: Claims,
-    /// The held relations whose edition is another than in its own application.
-    foreign: BTreeSet<RelationId>,
+    shortfalls: BTreeMap<RelationId, Shortfall>,
+    /// For each held view of a device table, the plan that would derive it as it is held.
+    plans: BTreeMap<RelationId, Arc<Plan>>,
+    /// For each held device table, the policies by which its rows were sent.
+    policies: BTreeMap<RelationId, Vec<Policy>>,
     /// The join of its own writes to each key of a device table, until edges have sent them back.
     own_rows: BTreeMap<(RelationId, Key), crate::rows::State>,
 }
@@ -101,7 +108,10 @@ impl Holder {
             computed: Vec::new(),
             watches: Watches::default(),
             claims: Claims::default(),
-            foreign: BTreeSet::new(),
+            derived: BTreeMap::new(),
+            shortfalls: BTreeMap::new(),
+            plans: BTreeMap::new(),
+            policies: BTreeMap::new(),
             own_rows: BTreeMap::new(),
         };
         app.relations().filter(|(_, it)| it.is_local()).for_each(|(id, _)| holder.hold(id));
@@ -111,15 +121,6 @@ impl Holder {
     /// The application.
     pub fn app(&self) -> &Arc<App> {
         &self.app
-    }
-
-    /// Says whose slices it holds. The edge chooses the rows of tables, but levels are shared by all
-    /// views and by the holder's own writes. So where claims choose among a tally's keys, it filters too.
-    pub fn set_claims(&mut self, claims: &Claims) {
-        if std::mem::replace(&mut self.claims, claims.clone()) != *claims {
-            self.hold_again();
-            self.review_computed_rows();
-        }
     }
 
     /// Builds each held relation again whose rows depend on the claims or the calendar.
@@ -147,13 +148,7 @@ impl Holder {
         if is_awaited {
             self.awaited.insert(relation);
         } else if self.awaited.remove(&relation) {
-            if self.computed_view(relation).is_some() {
-                self.pass_on_rises();
-                self.tell_watchers(relation, Sign::Removed);
-                self.computed.iter_mut().for_each(|views| views.forget(relation));
-                self.tell_watchers(relation, Sign::Added);
-            }
-            self.review_computed_rows();
+            self.choose_sources();
         }
     }
 
@@ -161,37 +156,33 @@ impl Holder {
     /// any that was held. It still reads in the columns of the holder's own application, and watchers
     /// hear only the difference, or a [break](crate::Changes::is_break).
     pub fn hold_as(&mut self, relation: RelationId, source: &App) {
+        // What is derived from a table is built anew, and not from one slice of it and another of the next.
+        self.stop_deriving(|plan| plan.scanned().contains(&relation));
         self.pass_on_rises();
         self.tell_watchers(relation, Sign::Removed);
-        let mut rows = Batch::default();
-        if matches!(self.app[relation].definition, Definition::Table(_))
-            && !self.computed.is_empty()
-        {
-            let shown = self.read(relation).into_iter().flat_map(|all| all.iter());
-            shown.for_each(|row| rows.push(row, Sign::Removed));
-        }
-        for views in &mut self.computed {
-            if !self.awaited.contains(&relation) {
-                views.forget(relation);
-            }
-            if !rows.is_empty() {
-                views.table_changed(relation, &rows, &mut self.tallies, &mut self.watches);
-            }
-        }
         self.tallies.declare(source);
         // A column that this program has added may need nothing that is not held.
         let source = if self.app.only_adds_columns(source, relation) { &self.app } else { source };
         let held =
             Held::new(source, relation, &self.app[relation], &self.claims, &mut self.tallies);
-        match self.app.has_edition(source.edition(relation)) {
-            true => self.foreign.remove(&relation),
-            false => self.foreign.insert(relation),
-        };
+        if let Some(table) = self.app.table_fed_by(relation) {
+            let of_table = source.policies().iter().filter(|it| it.relation == table);
+            self.policies.insert(table, of_table.cloned().collect());
+        } else {
+            // Edges have no local table, whichever file they run.
+            let source = if self.app.reads_local_table(relation) { &self.app } else { source };
+            let plan = source
+                .reads_device_table(relation)
+                .then(|| self.app.plan_to_derive(relation, source));
+            match plan.flatten() {
+                Some(plan) => self.plans.insert(relation, plan),
+                None => self.plans.remove(&relation),
+            };
+        }
         self.held.insert(relation, held);
         self.tell_watchers(relation, Sign::Added);
         self.follow_holding(relation);
-        self.review_computed_rows();
-        self.compute_more_views();
+        self.choose_sources();
     }
 
     /// Merges a state or a delta of `relation`, which is held from now on, and says whether any of
@@ -259,11 +250,13 @@ impl Holder {
 
     /// How to compare the derivations of `relation`, which is held as `source` defines it.
     pub fn likeness(&self, relation: RelationId, source: &App) -> Likeness {
-        let reads_it = |&view: &RelationId| {
-            source.get(view).is_some() && source.variables_of(view).contains(&relation)
-        };
-        let readers = self.computed.iter().flat_map(Maintained::views).filter(reads_it);
+        let readers = self.derived.values().map(|it| (&*self.app, &it.plan));
         Likeness::new(source, relation, readers)
+    }
+
+    /// What a view's lookup of `key` gives.
+    pub(crate) fn look_up(&self, tally: RelationId, key: &Key) -> Value {
+        self.tallies.value(tally, key)
     }
 
     /// A holder of only this `state`, as `app` defines `relation`, with the levels that are known here.
@@ -331,35 +324,6 @@ impl Holder {
 
     fn computed_view(&self, relation: RelationId) -> Option<&Maintained> {
         self.computed.iter().find(|views| views.has(relation))
-    }
-
-    /// Starts to compute the views whose variables are now all held.
-    fn compute_more_views(&mut self) {
-        let is_ready = |&(id, relation): &(_, &Relation)| match &relation.definition {
-            Definition::View(plan) => {
-                self.can_compute(id, plan)
-                    && self.computed_view(id).is_none()
-                    && (!self.held.contains_key(&id)
-                        || self.awaited.contains(&id)
-                        || self.prefers_to_compute(id))
-                    && plan.variables().iter().all(|id| self.held.contains_key(id))
-            }
-            _ => false,
-        };
-        let views: Vec<_> = self.app.relations().filter(is_ready).map(|(id, _)| id).collect();
-        if !views.is_empty() {
-            views.iter().for_each(|&view| self.tell_watchers(view, Sign::Removed));
-            let rows_of = |table| self.held[&table].view.read(table).expect("it is held");
-            self.computed.push(Maintained::of_variables_for(
-                Some(&self.claims),
-                &self.app,
-                &views,
-                Purpose::Serving,
-                &mut self.tallies,
-                rows_of,
-            ));
-            views.into_iter().for_each(|view| self.tell_watchers(view, Sign::Added));
-        }
     }
 
     /// Reports all the rows of `relation`, when it starts or stops being read from somewhere.

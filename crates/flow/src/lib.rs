@@ -32,7 +32,7 @@ pub use calendar::{Calendar, Retention};
 pub use claims::Claims;
 pub use expr::{BinaryOp, Builtin, Claim, Expr, Function, TimeField, TypeError, UnaryOp};
 pub use graph::DenseMap;
-pub use holder::{Holder, Withheld};
+pub use holder::{Holder, Shortfall, Withheld};
 pub use inputs::{Author, Catalog, Edit, EditError, PageStart};
 pub use joins::{JoinCheck, JoinName, LargeJoin};
 pub use plan::{Aggregate, Outline, OutlineNode, Plan, SortKey, TooLarge};
@@ -49,7 +49,8 @@ pub use value::{
     Uuid, Value,
 };
 pub use view::{
-    Content, Derivation, Edition, Likeness, Need, Support, ViewShape, ViewState, ViewStateError,
+    Content, Derivation, Edition, Likeness, Need, Signature, Support, ViewShape, ViewState,
+    ViewStateError,
 };
 pub use view::{Excerpt, Judge, Memberships, Preview, Previewed, Wanted, read_ahead};
 pub use why::{Reason, Trail, Why};

@@ -188,6 +188,11 @@ impl Draft {
         Ok(())
     }
 
+    /// Says that release `c662031f` cannot compile `view`.
+    pub(crate) fn note_later_view(&mut self, view: RelationId) {
+        self.app.later_views.insert(view);
+    }
+
     /// Says that `role` is meant to receive the [unmatched rows](App::unmatched) of `view`.
     pub fn grant_unmatched(&mut self, role: &str, view: RelationId) {
         self.app.unmatched_grants.insert((role.into(), view));

@@ -1,7 +1,7 @@
 //! Moving a holder to another [`Calendar`].
 
 use super::Holder;
-use crate::{Calendar, RelationId, Value, graph::Sign, view::maintained::Maintained};
+use crate::{Calendar, RelationId, Value};
 
 impl Holder {
     /// The dates by which it reads.
@@ -27,15 +27,11 @@ impl Holder {
         }
         self.pass_on_rises();
         let app = self.app.clone();
-        let is_dated = |views: &Maintained| views.views().any(|id| app.follows_calendar(id));
-        let graphs = self.computed.iter().filter(|views| is_dated(views));
-        let views = Vec::from_iter(graphs.flat_map(Maintained::views));
-        views.iter().for_each(|&view| self.tell_watchers(view, Sign::Removed));
-        self.computed.retain(|views| !is_dated(views));
-        // Until it is computed again, a view that is awaited reads from its own state.
-        views.iter().for_each(|&view| self.tell_watchers(view, Sign::Added));
+        self.stop_deriving(|plan| {
+            plan.reads_today() || plan.variables().into_iter().any(|id| app[id].uses_days())
+        });
         self.tallies.set_calendar(calendar);
         self.hold_again();
-        self.compute_more_views();
+        self.choose_sources();
     }
 }

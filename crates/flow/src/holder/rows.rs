@@ -1,13 +1,13 @@
 //! The device tables of a holder: each row is the join of the versions in its feed, and of its own writes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_lattice::Lattice;
 
 use super::Holder;
 use crate::{
-    Definition, Key, Plan, RelationId, Row, RowWrite,
-    graph::{Batch, Sign},
+    Derivation, Key, RelationId, Row, RowWrite,
+    graph::Batch,
     rows::{State, versions},
 };
 
@@ -76,42 +76,22 @@ impl Holder {
         });
     }
 
-    /// Whether it can compute a view with this plan from its variables, if it holds them.
-    pub(super) fn can_compute(&self, view: RelationId, plan: &Plan) -> bool {
-        fn has_subquery(plan: &Plan) -> bool {
-            !plan.subqueries().is_empty() || plan.inputs().into_iter().any(|it| has_subquery(it))
+    /// The versions in `feed` of the keys that are deleted once these `others` are joined in.
+    pub fn versions_deleted_by<'a>(
+        &self,
+        feed: RelationId,
+        others: impl IntoIterator<Item = &'a Row>,
+    ) -> Vec<&Derivation> {
+        let Some(table) = self.app.table_fed_by(feed) else { return Vec::new() };
+        let mut states = BTreeMap::new();
+        for version in others {
+            let state = states.entry(key_of_version(version));
+            let state = state.or_insert_with_key(|key| self.sent_row(table, key));
+            state.merge(&versions::join([version]));
         }
-        !self.app.reads_claims(view) || self.app.reads_device_table(view) && !has_subquery(plan)
-    }
-
-    /// Whether to compute a view even though it is held: that gives the same rows, and own writes too.
-    pub(super) fn prefers_to_compute(&self, view: RelationId) -> bool {
-        let is_as_planned = |id| !self.awaited.contains(&id) && !self.foreign.contains(&id);
-        self.app.reads_device_table(view)
-            && !self.foreign.contains(&view)
-            && self.app.variables_of(view).into_iter().all(|it| is_as_planned(self.app.feed_of(it)))
-            && self.app.is_within_policies(self.claims.role(), view)
-    }
-
-    /// Decides again which views of device tables to compute, and for which claims.
-    pub(super) fn review_computed_rows(&mut self) {
-        let is_view = |id: RelationId| matches!(self.app[id].definition, Definition::View(_));
-        let all = self.app.relations().map(|(id, _)| id);
-        let views =
-            Vec::from_iter(all.filter(|&id| is_view(id) && self.app.reads_device_table(id)));
-        if views.is_empty() {
-            return;
-        }
-        self.pass_on_rises();
-        for view in views {
-            if self.computed_view(view).is_some() {
-                self.tell_watchers(view, Sign::Removed);
-                self.computed.iter_mut().for_each(|views| views.forget(view));
-                self.tell_watchers(view, Sign::Added);
-            }
-        }
-        self.computed.retain(|views| views.views().next().is_some());
-        self.compute_more_views();
+        states.retain(|key, state| !state.is_present() && self.sent_row(table, key).is_present());
+        let held = self.state(feed).carriers().flatten();
+        held.filter(|it| states.contains_key(&key_of_version(&it.row))).collect()
     }
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use super::Inner;
 use crate::{
-    App, AppError, BinaryOp, Claim, Claims, Definition, Expr, Function, Plan, Relation, RelationId,
-    Right, Value, plan::conjunction, slice, view::edition,
+    App, AppError, BinaryOp, Claim, Claims, Definition, Expr, Function, Plan, Policy, Relation,
+    RelationId, Right, Value, plan::conjunction, slice, view::edition,
 };
 
 impl App {
@@ -21,48 +21,9 @@ impl App {
             && condition.is_none_or(|it| it.with_claims(claims).holds(key))
     }
 
-    /// Whether every row of a device table that `view` reads is surely one that `role` is sent.
-    pub(crate) fn is_within_policies(&self, role: &str, view: RelationId) -> bool {
-        matches!(&self[view].definition, Definition::View(plan) if self.stays_within(role, plan, vec![]))
-    }
-
-    /// The same for the rows of `plan` that meet all the `known` conditions.
-    fn stays_within(&self, role: &str, plan: &Plan, mut known: Vec<Expr>) -> bool {
-        let within = |start: usize, input: &Plan, known: &[Expr]| {
-            let columns = start..start + input.width(self);
-            let own = known.iter().filter(|it| it.columns().iter().all(|at| columns.contains(at)));
-            let own = own.map(|it| it.substitute(&|at| Expr::Column(at - start)));
-            self.stays_within(role, input, own.collect())
-        };
-        match plan {
-            Plan::Scan(table) => self.read_condition(role, *table).is_none_or(|condition| {
-                condition.conjuncts().into_iter().all(|it| is_implied(it, &known))
-            }),
-            Plan::Filter { input, condition } => {
-                known.extend(condition.conjuncts().into_iter().cloned());
-                within(0, input, &known)
-            }
-            Plan::Map { input, columns } => {
-                let below = known.iter().map(|it| it.substitute(&|at| columns[at].clone()));
-                self.stays_within(role, input, below.collect())
-            }
-            Plan::Lookup { input, .. } => within(0, input, &known),
-            Plan::Product { left, right } | Plan::Join { left, right, .. } => {
-                within(0, left, &known) && within(left.width(self), right, &known)
-            }
-            Plan::Union { left, right } => within(0, left, &known) && within(0, right, &known),
-            _ => plan.inputs().into_iter().all(|input| self.stays_within(role, input, vec![])),
-        }
-    }
-
     /// What the policies ask of a key that `role` is sent. `None` if it has no such policy.
-    fn read_condition(&self, role: &str, table: RelationId) -> Option<Expr> {
-        let own = self.policies.iter();
-        let own = own.filter(|it| it.is_for_reads && it.relation == table && it.role == role);
-        let (restrictive, permissive): (Vec<_>, Vec<_>) = own.partition(|it| it.is_restrictive);
-        let any = any_of(permissive.iter().map(|it| it.check.clone()))
-            .or(restrictive.first().map(|_| Expr::Literal(false.into())))?;
-        conjunction(restrictive.iter().map(|it| it.check.clone()).chain([any]).collect())
+    pub(crate) fn read_condition(&self, role: &str, table: RelationId) -> Option<Expr> {
+        condition_of_reads(&self.policies, role, table)
     }
 
     /// Plans the feed of `table` for its present grants and policies.
@@ -102,14 +63,16 @@ fn any_of(conditions: impl IntoIterator<Item = Expr>) -> Option<Expr> {
     conditions.into_iter().reduce(|left, right| Expr::binary(BinaryOp::Or, left, right))
 }
 
-fn is_implied(condition: &Expr, known: &[Expr]) -> bool {
-    known.contains(condition)
-        || match condition {
-            Expr::Binary(BinaryOp::Eq, a, b) => {
-                known.contains(&Expr::Binary(BinaryOp::Eq, b.clone(), a.clone()))
-            }
-            Expr::Binary(BinaryOp::Or, a, b) => is_implied(a, known) || is_implied(b, known),
-            Expr::Binary(BinaryOp::And, a, b) => is_implied(a, known) && is_implied(b, known),
-            _ => false,
-        }
+/// As [`App::read_condition`], under these `policies`.
+pub(crate) fn condition_of_reads(
+    policies: &[Policy],
+    role: &str,
+    table: RelationId,
+) -> Option<Expr> {
+    let own =
+        policies.iter().filter(|it| it.is_for_reads && it.relation == table && it.role == role);
+    let (restrictive, permissive): (Vec<_>, Vec<_>) = own.partition(|it| it.is_restrictive);
+    let any = any_of(permissive.iter().map(|it| it.check.clone()))
+        .or(restrictive.first().map(|_| Expr::Literal(false.into())))?;
+    conjunction(restrictive.iter().map(|it| it.check.clone()).chain([any]).collect())
 }

@@ -12,11 +12,13 @@
 
 mod feed;
 mod generated;
+mod policies;
 pub(crate) mod versions;
 mod write;
 
 use driftwood_lattice::RowState;
 
+pub(crate) use self::{feed::condition_of_reads, policies::stays_within};
 pub use self::{
     generated::{Generated, Generator},
     write::RowWrite,

@@ -9,7 +9,7 @@ use super::{
     Fault, Outcome,
     misread::Misreadings,
     query::{Binder, Duplicates, Heading},
-    statement::{Statement, name_of},
+    statement::{Statement, is_word, name_of},
     variable::declared_name,
 };
 use crate::Draft;
@@ -57,6 +57,26 @@ impl View {
         let names = names.collect::<Outcome<Vec<_>>>()?;
         let spans: Vec<_> = headings.iter().map(|heading| heading.span).collect();
         let declared = draft.view(&name_of(&self.name), &names, &rows.plan);
-        declared.map(drop).map_err(|error| Fault::among(error, &spans))
+        let view = declared.map_err(|error| Fault::among(error, &spans))?;
+        let is_later = |id| draft.app().is_unknown_to_c662031f(id);
+        if rows.plan.has_top_or_left_join()
+            || has_later_words(&self.tokens)
+            || rows.plan.variables().into_iter().any(is_later)
+        {
+            draft.note_later_view(view);
+        }
+        Ok(())
     }
+}
+
+/// Whether a view uses `AVG`, `FILTER`, `EXISTS` or `ILIKE`. They leave no trace in a plan, and with tops and left
+/// joins they are all that the language of views had gained when `cd8b256e` was released.
+fn has_later_words(tokens: &[TokenWithSpan]) -> bool {
+    let phrases: [&[&str]; 4] =
+        [&["AVG", "("], &["FILTER", "(", "WHERE"], &["EXISTS", "("], &["ILIKE"]];
+    let is_phrase = |at: usize, phrase: &[&str]| {
+        let tokens = tokens.get(at..at + phrase.len());
+        tokens.is_some_and(|it| it.iter().zip(phrase).all(|(it, word)| is_word(&it.token, word)))
+    };
+    (0..tokens.len()).any(|at| phrases.iter().any(|phrase| is_phrase(at, phrase)))
 }

@@ -48,6 +48,12 @@ impl App {
         matches!(&self[relation].definition, Definition::View(it) if it.has_top_or_left_join())
     }
 
+    /// Whether a game of `c662031f` cannot compile `relation` from this file. It would read what it is sent by its own
+    /// definition, which may have the same edition.
+    pub fn is_unknown_to_c662031f(&self, relation: RelationId) -> bool {
+        self.later_views.contains(&relation)
+    }
+
     /// Whether it sends the same for `relation` as `other` does, which has that relation.
     ///
     /// An edition does not name the limits of a gate that stands on another or has a factor, nor whether only a maximum is sent. Rows and bounds are true

@@ -53,28 +53,37 @@ impl Maintained {
         tallies: &mut Tallies,
         rows_of: impl Fn(RelationId) -> Rows<'a>,
     ) -> Self {
-        Self::of_variables_for(None, app, views, purpose, tallies, rows_of)
+        let views = views.iter().map(|&view| (view, Factors::of(app, view), None)).collect();
+        Self::compile(app, views, None, None, purpose, tallies).with_tables(app, tallies, rows_of)
     }
 
-    /// The same for one reader's `claims`.
-    pub fn of_variables_for<'a>(
-        claims: Option<&Claims>,
+    /// The same by these `plans`, for one reader's `claims`.
+    pub fn of_plans<'a>(
         app: &App,
-        views: &[RelationId],
-        purpose: Purpose,
+        plans: &[(RelationId, Arc<Plan>)],
+        claims: &Claims,
         tallies: &mut Tallies,
         rows_of: impl Fn(RelationId) -> Rows<'a>,
     ) -> Self {
-        let views = views.iter().map(|&view| (view, Factors::of(app, view), None)).collect();
-        let mut maintained = Self::compile(app, views, None, claims, purpose, tallies);
-        let scanned = maintained.scans.clone().into_iter();
+        let views = plans.iter().map(|(view, plan)| (*view, Factors::of_plan(app, plan), None));
+        Self::compile(app, views.collect(), None, Some(claims), Purpose::Serving, tallies)
+            .with_tables(app, tallies, rows_of)
+    }
+
+    fn with_tables<'a>(
+        mut self,
+        app: &App,
+        tallies: &mut Tallies,
+        rows_of: impl Fn(RelationId) -> Rows<'a>,
+    ) -> Self {
+        let scanned = self.scans.clone().into_iter();
         let mut tables = Vec::from_iter(scanned.filter(|(id, _)| app[*id].tally_kind().is_none()));
         // The largest goes last, so that each of its rows passes the joins while it is in the cache.
         tables.sort_by_key(|&(table, _)| rows_of(table).len());
         for (table, source) in tables {
-            maintained.load(source, rows_of(table).iter(), tallies);
+            self.load(source, rows_of(table).iter(), tallies);
         }
-        maintained
+        self
     }
 
     /// Computes `view` from its carriers, which are empty for now, with the columns of `shown`.

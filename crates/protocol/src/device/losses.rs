@@ -128,7 +128,7 @@ impl Device {
 
     /// Changes no read yet.
     pub(super) fn begin_reset(&mut self, disk: &mut dyn Storage) {
-        self.losses.outdated = Some(self.subscribed().collect());
+        self.losses.outdated = Some(self.subscriptions.relations().collect());
         self.losses.epoch = None;
         set_pending_check(disk, None);
         carried::erase(disk);

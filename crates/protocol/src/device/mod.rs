@@ -20,6 +20,7 @@ mod expired;
 mod gaps;
 mod grants;
 mod homing;
+mod inputs;
 mod local_levels;
 mod losses;
 mod outbox;

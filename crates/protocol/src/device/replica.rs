@@ -1,6 +1,9 @@
 //! The device itself: opening, writing, subscribing and reading. Syncing is in `session.rs`.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use driftwood_flow::{App, Changes, Claims, Edit, Holder, Key, RelationId, TallyOp};
 use driftwood_lattice::{Lattice, Level};
@@ -35,6 +38,8 @@ pub struct Device {
     pub(super) identity: Identity,
     pub(super) record: DeviceRecord,
     pub(super) subscriptions: Subscriptions,
+    /// The relations that it holds only as [inputs](super::inputs) of views.
+    pub(super) inputs: BTreeSet<RelationId>,
     pub(super) rows: OwnRows,
     pub(super) losses: Losses,
     pub(super) clock: Clock,
@@ -116,7 +121,8 @@ impl Device {
             record.outbox.close();
             record.save(disk);
         }
-        Ok(Self {
+        let mut device = Self {
+            inputs: super::inputs::load(disk)?,
             tokens: SavedTokens::open(disk, &app, identity, &record.outbox)?,
             retries_waiting: true,
             has_heard_file: grants::last_to_hear(disk) == Some(app.digest()),
@@ -134,7 +140,19 @@ impl Device {
             suspects_rollback: false,
             entropy: start.entropy,
             changes: Vec::new(),
-        })
+        };
+        if let Some(input) = device.needless_input() {
+            let app = device.app.clone();
+            device.unsubscribe_on_a_full_disk(disk, input);
+            return Self::open(app, identity, start, disk);
+        }
+        let held = device.subscriptions.relations().count();
+        device.fetch_inputs(disk);
+        if held < device.subscriptions.relations().count() {
+            device.record.save(disk);
+            device.step();
+        }
+        Ok(device)
     }
 
     /// The same, for a folder with this `birthmark`. If it had another, it is a copy, and takes a fresh
@@ -291,12 +309,26 @@ impl Device {
         disk: &mut dyn Storage,
         relation: RelationId,
     ) -> Result<(), DeviceError> {
+        let before = Vec::from_iter(self.subscribed());
+        let outcome = self.hold(disk, relation);
+        if !self.subscribed().eq(before) {
+            self.fetch_inputs(disk);
+            self.conclude(disk);
+        }
+        outcome
+    }
+
+    pub(super) fn hold(
+        &mut self,
+        disk: &mut dyn Storage,
+        relation: RelationId,
+    ) -> Result<(), DeviceError> {
         DeviceError::unless_live(&self.app[relation])?;
         if self.app[relation].is_local() {
             return Ok(());
         } else if self.app.reads_local_table(relation) {
             let mut inputs = self.app.variables_of(relation).into_iter();
-            return inputs.try_for_each(|input| self.subscribe(disk, input));
+            return inputs.try_for_each(|input| self.hold(disk, input));
         }
         let relation = self.app.feed_of(relation);
         if ![&self.app, self.subscriptions.followed()]
@@ -306,15 +338,21 @@ impl Device {
             return Err(DeviceError::MayNotRead(self.app[relation].name.clone()));
         }
         if !self.subscriptions.holds(relation) {
-            self.subscriptions.subscribe(disk, relation);
-            self.recall_own(disk, Subscriptions::needed);
-            note_subscription(disk, relation, true);
-            self.unreflected.widen();
-            self.unreflected.save(disk);
-            self.record.outdate_plans();
-            self.conclude(disk);
+            self.start_fetching(disk, relation);
+        } else if !self.inputs.contains(&relation) {
+            return Ok(());
         }
+        self.note_input(disk, relation, false);
+        note_subscription(disk, relation, true);
         Ok(())
+    }
+
+    pub(super) fn start_fetching(&mut self, disk: &mut dyn Storage, relation: RelationId) {
+        self.subscriptions.subscribe(disk, relation);
+        self.recall_own(disk, Subscriptions::needed);
+        self.unreflected.widen();
+        self.unreflected.save(disk);
+        self.record.outdate_plans();
     }
 
     /// Forgets all that was downloaded of `relation`. Commit, and open the device again.
@@ -338,6 +376,7 @@ impl Device {
         needs_lengths: impl Fn(RelationId) -> bool,
     ) {
         let relation = self.app.feed_of(relation);
+        self.note_input(disk, relation, false);
         self.subscriptions.unsubscribe(disk, relation, needs_lengths);
         note_subscription(disk, relation, false);
         self.record.save(disk);
@@ -386,7 +425,7 @@ impl Device {
 
     /// What the device has subscribed to. For a device table, that is [its feed](App::feed_of).
     pub fn subscribed(&self) -> impl Iterator<Item = RelationId> {
-        self.subscriptions.relations()
+        self.subscriptions.relations().filter(|it| !self.inputs.contains(it))
     }
 
     /// The subject and the claims of the device's present token.

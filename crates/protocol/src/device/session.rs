@@ -325,7 +325,8 @@ impl Device {
     /// A right that a new token or a new version has lost must not get the rest refused too.
     pub(super) fn readable(&self) -> Vec<RelationId> {
         let app = self.subscriptions.followed();
-        self.subscribed().filter(|&relation| app.may_read(&self.identity.role, relation)).collect()
+        let held = self.subscriptions.relations();
+        held.filter(|&relation| app.may_read(&self.identity.role, relation)).collect()
     }
 
     /// What keeps this device from being current at any edge with the version that it follows.
@@ -699,6 +700,7 @@ impl Device {
         }
         let checked = self.tallies_read();
         self.subscriptions.follow(disk, file, version);
+        self.fetch_inputs(disk);
         // An edge judges claims only of the tallies that the role reads, so a check has passed over these.
         if checked
             .is_some_and(|checked| !self.tallies_read().is_some_and(|it| it.is_subset(&checked)))

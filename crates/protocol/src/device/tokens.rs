@@ -186,6 +186,7 @@ impl Device {
             self.identity.clone_from(identity);
             self.tokens.renew(disk, identity);
             self.retries_waiting = true;
+            self.fetch_inputs(disk);
             self.conclude(disk);
         }
         Ok(())

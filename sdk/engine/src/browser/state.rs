@@ -130,7 +130,8 @@ impl State {
 
     /// Forgets a subscription, and loads the rest again.
     pub async fn unsubscribe(&mut self, relation: RelationId) -> Result<(), Error> {
-        if self.core().await?.subscribed().any(|held| held == relation) {
+        let feed = self.core().await?.holder().app().feed_of(relation);
+        if self.core().await?.subscribed().any(|held| held == feed) {
             self.take_core().await?.unsubscribe(&mut self.disk, relation);
             match self.commit(Commit::Now).await {
                 Err(Error::Store(DiskError::Full)) => {

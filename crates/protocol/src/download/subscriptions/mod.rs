@@ -22,7 +22,7 @@ mod withdrawn;
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use driftwood_flow::{App, Claims, Holder, Key, RelationId};
+use driftwood_flow::{App, Claims, Holder, Key, RelationId, Shortfall};
 use driftwood_lattice::{DotSet, Lattice, Level};
 
 pub use self::inquiry::Offer;
@@ -150,6 +150,7 @@ impl Subscriptions {
             subscription.set_claims(disk, &self.claims);
         }
         self.version = Some(version);
+        self.tell_shortfalls();
     }
 
     /// Holds `relation` from now on, unless it is held already.
@@ -170,9 +171,25 @@ impl Subscriptions {
     /// Fetches the slices of `claims` from now on. Each old one shows until the new one is whole.
     pub fn set_claims(&mut self, disk: &mut dyn Storage, claims: &Claims) {
         self.claims = claims.clone();
-        self.holder.set_claims(claims);
         self.each.values_mut().for_each(|it| it.set_claims(disk, claims));
+        self.tell_shortfalls();
         self.keep_levels_in_use(disk);
+    }
+
+    /// Has the holder choose anew what to derive its views from.
+    fn tell_shortfalls(&mut self) {
+        let (followed, shown) = (self.followed().clone(), self.shown_frontier());
+        let shortfall = |(&relation, it): (&RelationId, &mut Subscription)| {
+            // What is granted again stays behind the rest until it has been fetched.
+            it.has_missed_downloads = !followed.may_read(self.claims.role(), relation)
+                || it.has_missed_downloads && !it.shown_frontier().covers(&shown);
+            match it.shows_earlier_slice() {
+                true => Some((relation, Shortfall::EarlierSlice)),
+                false => it.has_missed_downloads.then_some((relation, Shortfall::Denied)),
+            }
+        };
+        let shortfalls = self.each.iter_mut().filter_map(shortfall).collect();
+        self.holder.set_reader(&self.claims, shortfalls);
     }
 
     /// The claims whose slices are fetched.
@@ -427,10 +444,14 @@ impl Subscriptions {
         request: &Request,
         bytes: Bytes,
     ) -> Result<Progress, DownloadError> {
+        let others = self.holder.shown_in_place_of(request.relation).into_iter();
+        let shown =
+            DotSet::join_all(others.filter_map(|it| Some(self.each.get(&it)?.shown_frontier())));
         let subscription = self.each.get_mut(&request.relation);
         let spare_bytes = request.spare_bytes;
         let current = subscription.filter(|it| Request { spare_bytes, ..it.request() } == *request);
         let subscription = current.ok_or(DownloadError::Stale)?;
+        subscription.shown_elsewhere = shown;
         let progress = subscription.receive(disk, &mut self.holder, request, &bytes)?;
         self.note_progress(disk, request.relation, progress);
         Ok(progress)
@@ -443,6 +464,8 @@ impl Subscriptions {
             subscription.take_up_limits(disk, &mut self.holder);
         }
         if progress == Progress::Done {
+            self.each.entry(relation).and_modify(|it| it.has_missed_downloads = false);
+            self.tell_shortfalls();
             self.keep_levels_in_use(disk);
         }
     }

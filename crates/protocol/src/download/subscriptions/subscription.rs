@@ -51,6 +51,10 @@ pub(super) struct Subscription {
     /// Defines what the holder has.
     held: Arc<App>,
     pub may_go_back: bool,
+    /// Edits that views have shown from other downloads, and would show from this one instead.
+    pub shown_elsewhere: DotSet,
+    /// The role may not read it, or has not fetched it since it may again.
+    pub has_missed_downloads: bool,
     download_state: DownloadState,
     archive: Archive,
     /// The large values in the archive's applied pieces, but for most that no row uses.
@@ -85,6 +89,8 @@ impl Subscription {
             source: app.clone(),
             held: app,
             may_go_back: false,
+            shown_elsewhere: DotSet::new(),
+            has_missed_downloads: false,
             download_state,
             archive,
             names,
@@ -153,6 +159,8 @@ impl Subscription {
             source,
             held: app,
             may_go_back: false,
+            shown_elsewhere: DotSet::new(),
+            has_missed_downloads: false,
             download_state,
             archive,
             names,
@@ -264,6 +272,11 @@ impl Subscription {
     /// Every edit whose effect the holder has shown.
     pub fn shown_frontier(&self) -> &DotSet {
         self.withdrawn.as_ref().map_or(self.applied_frontier(), |withdrawn| &withdrawn.shown)
+    }
+
+    /// Whether a whole state with these `edits` would undo something that has been shown.
+    fn would_go_back(&self, edits: &DotSet) -> bool {
+        !edits.covers(self.shown_frontier()) || !edits.covers(&self.shown_elsewhere)
     }
 
     /// The edits that the held rows were derived from.
@@ -380,7 +393,7 @@ impl Subscription {
 
         let mut download_state = self.download_state.clone();
         let next = download_state.advance_or_hold(piece, || lacking, may_end);
-        let goes_back = !download_state.cursor().frontier.covers(self.shown_frontier());
+        let goes_back = self.would_go_back(&download_state.cursor().frontier);
         if next == Next::Apply && goes_back && !self.may_go_back {
             let withdrawn = self.withdraw(disk, holder, &download_state.cursor().frontier, piece);
             self.start_over(disk);
@@ -447,8 +460,7 @@ impl Subscription {
         edits: &DotSet,
         mut digests: BTreeSet<Digest>,
     ) {
-        // A version of a row gives way only to a later one, which this device cannot be given here.
-        if !digests.is_empty() && self.held.table_fed_by(self.archive.relation()).is_none() {
+        if !digests.is_empty() {
             let (shown, relation) = (self.shown_frontier().clone(), self.archive.relation());
             let withdrawn = self.withdrawn.get_or_insert_default();
             withdrawn.shown = shown.joined(edits);

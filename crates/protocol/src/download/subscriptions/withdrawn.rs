@@ -169,7 +169,7 @@ impl Removals {
             is_known_there && support.iter().any(|dot| self.dead.contains(dot) || has_lost(dot))
         };
         let mut withdrawn = BTreeSet::new();
-        for (carrier, derivation) in held {
+        for (carrier, derivation) in held.filter(|it| !likeness.is_frozen(it.0)) {
             let Derivation { row, support } = derivation;
             if is_overtaken(support) && !support.iter().any(|dot| hidden.contains(&dot)) {
                 match stand_ins.get_mut(&(carrier, likeness.signature(carrier, row, holder))) {

@@ -40,6 +40,8 @@ pub(super) struct OpenSync {
     account: AccountId,
     downloads: Vec<download::Request>,
     takes_packs: bool,
+    /// The device is of release `c662031f`.
+    is_of_first_release: bool,
     relay: RelayRequest,
     relay_account: AccountId,
     /// To the relay's question.
@@ -120,7 +122,8 @@ impl OpenSync {
             batches.len() == 1 && !batches[0].0.is_note() && !request.downloads.is_empty();
         let is_sole = is_sole && request.unreflected.is_empty();
         let reflection = if is_sole { Reflection::Published } else { Reflection::SafeCounts };
-        if !request.sdk.features.has(Feature::NarrowTalliesV1) {
+        let is_of_first_release = !request.sdk.features.has(Feature::NarrowTalliesV1);
+        if is_of_first_release {
             let app = &state.amendments.safe_version.app;
             let asked = request.downloads.iter().map(|it| it.relation);
             let served = asked.filter(|&id| app.may_read(&caller.role, id));
@@ -162,6 +165,7 @@ impl OpenSync {
             account: AccountId::of(caller, Account::Writes),
             downloads: request.downloads,
             takes_packs: request.takes_packs,
+            is_of_first_release,
             relay,
             relay_account: AccountId::of(caller, Account::Relays),
             answer: Bytes::new(),
@@ -362,6 +366,7 @@ impl OpenSync {
             let is_sliced = app.is_sliced(download.relation);
             let is_served = app.get(download.relation).is_some()
                 && app.may_read(&self.role, download.relation)
+                && !(self.is_of_first_release && app.is_unknown_to_c662031f(download.relation))
                 && !wants_edits
                 && (takes_removals || !safe.has_diverged(download));
             let piece = match app.has_edition(download.edition()) {

@@ -26,9 +26,15 @@ impl Slice {
         download: &Verified,
         edits: Edits,
         likeness: &Likeness,
-        holder: &Holder,
+        holder: &'a Holder,
     ) -> Vec<(usize, &'a Derivation)> {
         let Verified { draft, arrivals } = download;
+        // The versions of a device table's rows are a lattice, so any edge's say what the merge deletes.
+        if holder.app().table_fed_by(self.relation).is_some() {
+            let others = arrivals.iter().map(|(_, member)| &member.derivation.row);
+            let deleted = holder.versions_deleted_by(self.relation, others).into_iter();
+            return deleted.map(|it| (0, it)).filter(|it| !likeness.is_frozen(it.0)).collect();
+        }
         let Some(shadows) = &draft.shadows else { return Vec::new() };
         // The row was derived though its edge knew of this winner. So the winner has been deleted.
         let ended = shadows.iter().filter(|&&(_, winner)| edits.applied.contains(winner));
@@ -62,7 +68,8 @@ impl Slice {
             let count = stand_ins.get_mut(&signature(row)).filter(|count| **count > 0);
             count.map(|count| *count -= 1).is_some()
         };
-        let held = self.held.members.values().map(Member::row);
+        let held =
+            self.held.members.values().map(Member::row).filter(|it| !likeness.is_frozen(it.0));
         held.filter(|row| fates.remove(row).is_some_and(|it| is_gone(&it)) && !take_stand_in(*row))
             .collect()
     }

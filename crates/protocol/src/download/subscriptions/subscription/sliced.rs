@@ -55,7 +55,7 @@ impl Subscription {
     }
 
     /// Whether the rows that show are the slice of earlier claims, of which no edge will say anything.
-    pub(super) fn shows_earlier_slice(&self) -> bool {
+    pub fn shows_earlier_slice(&self) -> bool {
         let present = || self.held.slice_id(self.archive.relation(), &self.slice.claims);
         self.slice.ids.held.is_some_and(|id| id != present())
     }
@@ -121,7 +121,7 @@ impl Subscription {
             Next::Restart => self.unstage(disk),
             Next::Apply => {
                 let edits = &state.cursor().frontier;
-                let is_behind = !edits.covers(self.shown_frontier()) && !self.may_go_back;
+                let is_behind = self.would_go_back(edits) && !self.may_go_back;
                 if is_behind {
                     // The counts come first, since they decide whether a row with another cap is still listed.
                     self.take_counts(disk, holder, self.slice.staged_levels());
