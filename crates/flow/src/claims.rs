@@ -49,6 +49,7 @@ impl Claims {
         Self { role: role.into(), ..self.clone() }
     }
 
+    /// The role in which they are read, if one has been given.
     pub fn role(&self) -> &str {
         &self.role
     }

@@ -59,8 +59,6 @@ struct Baseline(Vec<(Scope, Vec<u64>)>);
 pub(super) struct OwnAdd {
     id: BatchId,
     updates: Updates,
-    /// Those of its stamps that are to be shown.
-    pub stamps: Runs,
     /// For each cell of its updates, the slot and what they all come to.
     slots: Vec<Slot>,
     amounts: Vec<u64>,
@@ -264,7 +262,6 @@ impl OwnAdds {
         let mut add = OwnAdd {
             id,
             updates: updates.clone(),
-            stamps: id.run().into(),
             slots,
             amounts: Vec::new(),
             priors,
@@ -272,7 +269,7 @@ impl OwnAdds {
             may_outlive_priors: false,
             is_capped: false,
         };
-        add.amounts = add.amounts_within(&add.stamps, tree);
+        add.amounts = add.amounts_within(&id.run().into(), tree);
         Some(add)
     }
 
@@ -287,7 +284,7 @@ impl OwnAdds {
         io: &mut Io,
     ) -> Vec<Slot> {
         // A stamp may be committed again, a device may relay any write, and it cuts its batches anew for each edge.
-        let fresh = add.stamps.without(ledgers.overlaid_stamps(add.id).iter());
+        let fresh = Runs::from(add.id.run()).without(ledgers.overlaid_stamps(add.id).iter());
         let fresh_amounts = add.amounts_within(&fresh, tree);
         let OwnAdd {
             id, slots, amounts, priors, is_prepared, may_outlive_priors, is_capped, ..

@@ -175,6 +175,11 @@ impl Stamp {
     /// Lost ties leave gaps, which must not make later stamps too long to commit.
     pub(crate) const TIES_BYTES_MAX: usize = 512 << 10;
 
+    /// Whether it was made of a [stranded](super::Stranded) batch, and not by an edge.
+    pub(crate) fn names_no_file(&self) -> bool {
+        self.app == 0
+    }
+
     /// Has no edge show its edits without what `token` stands for, which the committing edge has
     /// [reached](Request::Reach).
     #[must_use]

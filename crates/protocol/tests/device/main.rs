@@ -2,6 +2,7 @@
 
 mod backlog;
 mod bulk;
+mod calls;
 mod cluster;
 mod crossing;
 mod currency;
@@ -24,6 +25,7 @@ mod rows;
 mod sealed;
 mod sets;
 mod slices;
+mod sources;
 mod starts;
 mod unjudged;
 mod upgrades;

@@ -3,6 +3,7 @@
 
 mod backlogs;
 mod barrier;
+mod calls;
 mod catching_up;
 mod changes;
 mod confirmed;

@@ -13,7 +13,7 @@ use driftwood_lattice::{DotSet, Lattice};
 
 use super::tied::Tied;
 use crate::{
-    Cell, Run, Updates,
+    Cell, Run, Stamp, Updates,
     batch::{Batch, BatchId},
     cell::Group,
     edge::{
@@ -120,10 +120,18 @@ fn is_of_rows(group: &Group, app: &App) -> bool {
 }
 
 /// Whether a batch is a device's, and writes rows. A server's brings the edit that its edge has stamped.
-pub(in crate::edge) fn has_device_rows(id: BatchId, updates: &Updates, app: &App) -> bool {
+pub(super) fn has_device_rows(id: BatchId, updates: &Updates, app: &App) -> bool {
     id.digest.is_some()
         && app.has_device_tables()
         && updates.cells().groups().iter().any(|it| is_of_rows(it, app))
+}
+
+/// Gives the batch of a stamp that `rescue` has made its name as a device's, if it has rows. A stamp has no digest.
+pub(super) fn name_rescued(stamp: &mut Stamp, updates: &Updates, app: &App) {
+    let has_rows = updates.cells().groups().iter().any(|it| is_of_rows(it, app));
+    if has_rows && stamp.names_no_file() {
+        stamp.batch = stamp.batch.take().map(|batch| batch.with_digest().into());
+    }
 }
 
 /// What a device's downloads must reflect of the rows that it has handed over.
@@ -231,15 +239,6 @@ pub(super) fn show_unanswered(
     }
     edits.commit(edit, bytes, &none, io);
     (stamps == id.run().into()).then_some(dots)
-}
-
-/// The stamps of the calls in a batch that the edit of its rows stands for. A server's batch is one call.
-pub(super) fn stamps_with_edit(id: BatchId, updates: &Updates, app: &App) -> Runs {
-    if !has_device_rows(id, updates, app) {
-        return id.run().into();
-    }
-    let calls = Calls::of(id, updates, app).each.into_iter();
-    calls.filter(|call| call.is_mixed() || !call.has_sums).map(|call| call.stamps).collect()
 }
 
 /// Call it just before a waiting batch is counted. A keeper leaves out the adds of writes whose stamps it has

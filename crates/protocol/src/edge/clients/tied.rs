@@ -7,7 +7,6 @@ use bytes::Bytes;
 use driftwood_flow::Catalog;
 use driftwood_lattice::{Dot, DotSet, Lattice};
 
-use super::calls::stamps_with_edit;
 use crate::{
     Updates,
     batch::Batch,
@@ -114,16 +113,17 @@ impl Unshown {
 /// Takes the batch of an edit that a device has just relayed. Without a keeper, its adds show as those of a stamp
 /// that has no priors.
 pub(super) fn take_relayed(batch: &Batch, updates: &Updates, state: &mut State, io: &mut Io) {
-    let State { edits, ledgers, tree, own_adds, views, .. } = state;
+    let State { ledgers, tree, own_adds, views, .. } = state;
     let add = own_adds.begin(batch.id, updates, Some(&Priors::default()), tree);
     ledgers.take(batch, updates, None, tree, io);
     ledgers.count_waiting(batch.id, tree, io);
+    // It was safe where the device got it, so other devices are sent it with its edit. Its own device may have brought it first.
+    for id in [batch.id, batch.clone().with_digest().id] {
+        ledgers.note_copy(id, tree, io.disk);
+    }
     ledgers.reflect(batch.id, updates, tree);
     let uncounted = add.filter(|_| !ledgers.shows_counts_of(batch.id.ledger));
-    let slots = uncounted.map(|mut add| {
-        add.stamps = stamps_with_edit(batch.id, updates, &edits.vocabulary);
-        own_adds.show(add, false, ledgers, tree, io)
-    });
+    let slots = uncounted.map(|add| own_adds.show(add, false, ledgers, tree, io));
     io.tie(is_overlaid(&slots.unwrap_or_default(), tree));
     views.refresh_for_reader();
 }

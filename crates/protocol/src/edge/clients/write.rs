@@ -10,6 +10,7 @@ use driftwood_flow::{Catalog, Edit, Key, Limits, RelationId, TallyKind, TallyOp}
 use driftwood_lattice::{Dot, DotSet, Lane, Lattice, Level};
 
 use super::{
+    calls,
     delivery::{Delivery, Reflection},
     pace::{Pace, Price},
     reach,
@@ -340,6 +341,7 @@ impl OpenWrite {
         }
         let edit = stamp.edit.as_ref().map(|bytes| state.edits.decode(bytes)).transpose()?;
         let updates = stamp.batch.as_deref().map(Batch::updates).transpose()?.unwrap_or_default();
+        calls::name_rescued(&mut stamp, &updates, &state.edits.vocabulary);
         // A seal's summary tells whether it has counted, unless a total that is above the summary may have it.
         if let Some(batch) = &stamp.batch
             && !state.ledgers.runs_under_seal(batch.id, &updates, &mut state.tree.cells).is_empty()

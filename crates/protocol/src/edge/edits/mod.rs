@@ -258,7 +258,11 @@ impl Edits {
     ) -> Result<Prepared, Refusal> {
         let delta = self.latest.prepare(author, edits);
         let mut delta = delta.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let mut rests_on = self.removals.unlisted().clone();
+        // No edit has removed a row of a table that has no dead dot.
+        let has_removals =
+            |edit: &Edit| !self.latest.catalog().table(edit.table()).dead().is_empty();
+        let unlisted = edits.iter().any(has_removals).then(|| self.removals.unlisted().clone());
+        let mut rests_on = unlisted.unwrap_or_default();
         let (mut removed_dots, mut removed) = (BTreeMap::<RelationId, DotSet>::new(), Vec::new());
         let mut updated = Vec::new();
         for edit in edits {

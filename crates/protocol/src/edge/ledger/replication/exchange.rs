@@ -282,12 +282,8 @@ impl Ledgers {
         batch.map_or(Offered::Id(id), |batch| self.offer_to(peer, batch))
     }
 
-    pub(in crate::edge::ledger) fn note_copy(
-        &mut self,
-        id: BatchId,
-        tree: &mut Tree,
-        disk: &mut dyn Storage,
-    ) {
+    /// Another edge has had the batch on disk, so devices may be sent its counts.
+    pub fn note_copy(&mut self, id: BatchId, tree: &mut Tree, disk: &mut dyn Storage) {
         self.pending.note_copy(id);
         self.release(id, tree, disk);
     }

@@ -91,9 +91,16 @@ impl Group {
             && !self.continued[..start].last().is_some_and(|&it| it)
             && self.updates[start..][..shared] == next.updates[..shared]
             && self.continued[start..][..shared] == next.continued[..shared];
-        if is_repeated && next.end.seq <= self.end.seq && next.edits.is_empty() {
+        // What a device's batch encloses is made of its updates, so a longer one encloses all of that too.
+        let is_covered = |shorter: &Self, longer: &Self| {
+            shorter.edits.is_empty() || has_digest && !longer.edits.is_empty()
+        };
+        if is_repeated && next.end.seq <= self.end.seq && is_covered(&next, self) {
             self.parts.extend(next.parts);
-        } else if is_repeated && start == 0 && self.end.seq <= next.end.seq && self.edits.is_empty()
+        } else if is_repeated
+            && start == 0
+            && self.end.seq <= next.end.seq
+            && is_covered(self, &next)
         {
             let parts = [std::mem::take(&mut self.parts), next.parts.clone()].concat();
             *self = Self { parts, ..next };

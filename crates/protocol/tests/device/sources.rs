@@ -1,0 +1,287 @@
+//! A device shows what a view's SQL gives, whether it derives the view or is sent it.
+
+use std::sync::Arc;
+
+use driftwood_flow::{App, Claims, Edit, Key, Row, Value};
+use driftwood_protocol::{Caller, Durability, Request, Tuning, Write};
+use driftwood_wire::device::Feature;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::{cluster::Cluster, phone::Phone};
+
+const TEAMS: [&str; 2] = ["red", "blue"];
+const MINE: &str = "auth.jwt()->>'team'";
+
+/// A worker is sent all that these read. `$` stands for its team, and `?` for a condition that files differ in.
+const OWN_VIEWS: [(&str, &str); 8] = [
+    ("todo", "SELECT id, site FROM forms WHERE team = $ AND ?"),
+    (
+        "named",
+        "SELECT f.id, s.name FROM forms f LEFT JOIN sites s ON s.id = f.site WHERE team = $ AND ?",
+    ),
+    (
+        "receipts",
+        "SELECT f.id, l.n FROM forms f JOIN lines l ON l.team = f.team AND l.id = f.id WHERE f.team = $ AND ?",
+    ),
+    (
+        "bare",
+        "SELECT id FROM forms f WHERE team = $ AND ? AND NOT EXISTS (SELECT 1 FROM lines l WHERE l.team = f.team AND l.id = f.id)",
+    ),
+    ("totals", "SELECT site, COUNT(*) AS n FROM forms WHERE team = $ AND ? GROUP BY site"),
+    ("first_two", "SELECT id FROM forms WHERE team = $ AND ? ORDER BY site, id LIMIT 2"),
+    (
+        "assigned",
+        "SELECT id FROM forms WHERE team = $ AND ? AND site IN (SELECT site FROM crews WHERE team = $)",
+    ),
+    (
+        "idle",
+        "SELECT id FROM sites s WHERE NOT EXISTS (SELECT 1 FROM forms f WHERE f.site = s.id AND team = $ AND ?)",
+    ),
+];
+/// These read other teams' rows too.
+const SHARED_VIEWS: [(&str, &str); 3] = [
+    (
+        "unvisited",
+        "SELECT id FROM sites s WHERE NOT EXISTS (SELECT 1 FROM forms f WHERE f.site = s.id AND ?)",
+    ),
+    ("per_team", "SELECT team, COUNT(*) AS n FROM forms WHERE ? GROUP BY team"),
+    (
+        "unmatched",
+        "SELECT id FROM forms f WHERE team = $ AND ? AND NOT EXISTS (SELECT 1 FROM lines l WHERE l.id = f.id)",
+    ),
+];
+
+/// One of the files that the cluster, or a game, may have.
+#[derive(Clone, Copy, Default)]
+struct File {
+    condition: usize,
+    has_new_column: bool,
+    has_auditor: bool,
+}
+
+impl File {
+    fn app(self) -> Arc<App> {
+        let condition = ["site >= 0", "site > 0", "site <> 1"][self.condition];
+        let column = if self.has_new_column { "area TEXT," } else { "" };
+        let mut sql = format!(
+            "CREATE TABLE sites (id BIGINT PRIMARY KEY, {column} name TEXT);
+             CREATE TABLE crews (team TEXT, site BIGINT, PRIMARY KEY (team, site));
+             CREATE TABLE forms (team TEXT, id BIGINT, site BIGINT NOT NULL, PRIMARY KEY (team, id)) WITH (writers = 'devices');
+             CREATE TABLE lines (team TEXT, id BIGINT, n BIGINT NOT NULL, PRIMARY KEY (team, id)) WITH (writers = 'devices');
+             GRANT ALL ON sites, crews, forms, lines TO operator;
+             GRANT ALL ON forms, lines TO worker, foreman;
+             GRANT SELECT ON sites, crews TO worker, foreman;
+             CREATE POLICY mine ON forms TO worker USING (team = {MINE});
+             CREATE POLICY mine ON lines TO worker USING (team = {MINE});"
+        );
+        for (name, query) in OWN_VIEWS.iter().chain(&SHARED_VIEWS) {
+            let query = query.replace('$', MINE).replace('?', condition);
+            sql += &format!("CREATE VIEW {name} AS {query};");
+            sql +=
+                &format!("GRANT SELECT ON {name} TO worker, foreman, viewer WITH UNMATCHED ROWS;");
+        }
+        if self.has_auditor {
+            sql += "GRANT SELECT ON forms TO auditor;";
+        }
+        Arc::new(App::from_sql(&sql).unwrap())
+    }
+}
+
+fn all_views() -> impl Iterator<Item = &'static str> {
+    OWN_VIEWS.into_iter().chain(SHARED_VIEWS).map(|it| it.0)
+}
+
+fn phone_of(app: Arc<App>, role: &str, team: &str, names: &[&str]) -> Phone {
+    let mut phone = Phone::built_with(app.clone(), role, role);
+    phone.take_token(role, Claims::new(role).with("team", team));
+    for name in names {
+        phone.device.subscribe(&mut phone.disk, app.find(name).unwrap()).unwrap();
+    }
+    phone
+}
+
+fn read(phone: &Phone, name: &str) -> Option<Vec<Row>> {
+    let holder = phone.device.holder();
+    Some(holder.read(holder.app().find(name)?)?.iter().collect())
+}
+
+fn read_all(phone: &Phone) -> Vec<(&'static str, Option<Vec<Row>>)> {
+    all_views().map(|name| (name, read(phone, name))).collect()
+}
+
+fn serve(cluster: &mut Cluster, edit: Edit) {
+    let (caller, writes) = (Caller::new("ops", "operator"), vec![Write::Table(edit)]);
+    cluster.try_ask(0, Request::Write(caller, writes, Durability::Safe)).unwrap();
+}
+
+/// An insert or a delete in `table`, which starts with a team unless it is `sites`.
+fn random_edit(app: &App, table: &str, team: &str, rng: &mut StdRng) -> Edit {
+    let (id, mut number) = (app.find(table).unwrap(), || Value::Int(rng.random_range(0..4)));
+    let row = match table {
+        "sites" => {
+            [number()].into_iter().chain(app[id].columns[1..].iter().map(|_| "a".into())).collect()
+        }
+        "crews" => vec![team.into(), number()],
+        _ => vec![team.into(), number(), number()],
+    };
+    match rng.random_bool(0.7) {
+        true => Edit::Insert { table: id, row: Row::new(row) },
+        false => Edit::Delete { table: id, key: Key::new(row[..app[id].key_len].to_vec()) },
+    }
+}
+
+/// A tablet is held against a new phone that may read no table, and so is sent each view as the edges derive it.
+fn play(seed: u64) {
+    let (rng, mut file) = (&mut StdRng::seed_from_u64(seed), File::default());
+    let mut cluster = Cluster::running(file.app(), 1, Tuning::default());
+    let (mut role, mut team) = ("worker", TEAMS[0]);
+    let names = Vec::from_iter(all_views().chain(["sites", "crews"]));
+    let mut tablet = phone_of(file.app(), role, team, &names);
+    for step in 0..8 {
+        let app = cluster.edge(0).replica().app().clone();
+        for table in ["sites", "crews", "forms", "lines"] {
+            serve(&mut cluster, random_edit(&app, table, TEAMS[rng.random_range(0..2)], rng));
+        }
+        let before = read_all(&tablet);
+        let draw = rng.random_range(0..6);
+        match draw {
+            0 => file.condition = rng.random_range(0..3),
+            1 => file.has_new_column = true,
+            2 => file.has_auditor ^= true,
+            3 => tablet.update(file.app()),
+            _ => {
+                (role, team) = (["worker", "foreman"][draw - 4], TEAMS[rng.random_range(0..2)]);
+                tablet.take_token(role, Claims::new("worker").with("team", team));
+                if rng.random_bool(0.3) {
+                    tablet.update(tablet.device.holder().app().clone());
+                }
+            }
+        }
+        if file.app().digest() != app.digest() {
+            cluster.apply(0, file.app());
+        }
+        if draw < 4 {
+            assert_eq!(read_all(&tablet), before, "seed {seed}, step {step}");
+        }
+        cluster.run(1000);
+        assert!(tablet.sync(&mut cluster, 0).current, "seed {seed}, step {step}");
+
+        let own = tablet.device.holder().app().clone();
+        for table in ["forms", "lines", "forms"] {
+            let edit = random_edit(&own, table, team, rng);
+            tablet.device.write_with_rows(&mut tablet.disk, [], &[edit], 0).unwrap();
+        }
+        let offline = read_all(&tablet);
+        assert!(tablet.sync(&mut cluster, 0).current, "seed {seed}, step {step}");
+        let mut viewer = phone_of(file.app(), "viewer", team, &names[..names.len() - 2]);
+        assert!(viewer.sync(&mut cluster, 0).current);
+        let sent = read_all(&viewer);
+        let derived = if role == "worker" { OWN_VIEWS.len() } else { sent.len() };
+        assert_eq!(offline[..derived], sent[..derived], "seed {seed}, step {step}");
+        assert_eq!(read_all(&tablet), sent, "seed {seed}, step {step}");
+    }
+}
+
+#[test]
+fn own_writes_show_as_edges_will_derive_them_under_any_token_and_file() {
+    (0..std::env::var("VIEW_SEEDS").map_or(12, |it| it.parse().unwrap())).for_each(play);
+}
+
+/// One edge, at which each team has a form on a site of its own.
+fn with_two_forms() -> Cluster {
+    let app = File::default().app();
+    let mut cluster = Cluster::running(app.clone(), 1, Tuning::default());
+    let insert = |table, row: Vec<Value>| Edit::Insert {
+        table: app.find(table).unwrap(),
+        row: Row::new(row),
+    };
+    for (site, team) in (0..).zip(TEAMS) {
+        serve(&mut cluster, insert("sites", vec![site.into(), "a".into()]));
+        serve(&mut cluster, insert("forms", vec![team.into(), site.into(), site.into()]));
+    }
+    cluster
+}
+
+#[test]
+fn no_view_is_derived_from_less_than_it_reads() {
+    let (mut cluster, app) = (with_two_forms(), File::default().app());
+    let mut tablet = phone_of(app.clone(), "worker", "red", &["sites", "crews", "forms", "lines"]);
+    assert!(tablet.sync(&mut cluster, 0).current);
+    for (name, rows) in read_all(&tablet) {
+        let is_own = OWN_VIEWS.iter().any(|it| it.0 == name);
+        assert_eq!(rows.is_some(), is_own, "{name}");
+        assert_eq!(app.inputs_for_own_rows("worker", app.find(name).unwrap()).is_some(), is_own);
+    }
+}
+
+#[test]
+fn a_new_token_changes_no_view_until_its_slices_have_come() {
+    for (role, team) in [("worker", "blue"), ("foreman", "red")] {
+        let (mut cluster, app) = (with_two_forms(), File::default().app());
+        let names = Vec::from_iter(all_views().chain(["sites", "crews"]));
+        let mut tablet = phone_of(app.clone(), "worker", "red", &names);
+        assert!(tablet.sync(&mut cluster, 0).current);
+        let sent = read_all(&tablet);
+        let row = Row::new(["red".into(), 7.into(), 0.into()]);
+        let insert = Edit::Insert { table: app.find("forms").unwrap(), row };
+        tablet.device.write_with_rows(&mut tablet.disk, [], &[insert], 0).unwrap();
+        let written = read_all(&tablet);
+        assert_ne!(written, sent);
+        tablet.take_token(role, Claims::new("worker").with("team", team));
+        assert_eq!(read_all(&tablet), written);
+        // Nothing stores the earlier claims, so only the edges' rows are left to show.
+        tablet.update(app);
+        assert_eq!(read_all(&tablet), sent);
+    }
+}
+
+#[test]
+fn the_inputs_that_a_view_has_fetched_deny_no_sync_and_go_with_it() {
+    let (mut cluster, app) = (with_two_forms(), File::default().app());
+    let todo = app.find("todo").unwrap();
+    let mut tablet = phone_of(app.clone(), "worker", "red", &["todo"]);
+    assert!(tablet.sync(&mut cluster, 0).current);
+    assert_eq!(read(&tablet, "forms").map(|it| it.len()), Some(1));
+    assert!(tablet.device.subscribed().eq([todo]));
+
+    tablet.take_token("viewer", Claims::new("worker").with("team", "blue"));
+    assert!(tablet.sync(&mut cluster, 0).current);
+    assert_eq!(read(&tablet, "todo"), Some(vec![Row::new([1.into(), 1.into()])]));
+    tablet.update(app);
+    assert_eq!(read(&tablet, "forms"), None);
+}
+
+#[test]
+fn a_game_of_the_first_release_is_not_served_a_view_that_it_cannot_compile() {
+    let views = [
+        ("SELECT SUM(n) AS n FROM t", true),
+        ("SELECT id AS avg, n AS filter FROM t WHERE n NOT IN (1, 2)", true),
+        ("SELECT SUM(n) FILTER (WHERE n > 1) AS n FROM t", false),
+        ("SELECT AVG(n) AS n FROM t", false),
+        ("SELECT id FROM t WHERE name NOT ILIKE 'a%'", false),
+        ("SELECT id FROM t WHERE EXISTS (SELECT 1 FROM t u WHERE u.id = t.n)", false),
+        ("SELECT t.id FROM t LEFT JOIN t u ON u.id = t.n", false),
+        ("SELECT n FROM mean", false),
+    ];
+    for (query, is_served) in views {
+        let sql = format!(
+            "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, name TEXT);
+             CREATE VIEW mean AS SELECT AVG(n) AS n FROM t;
+             CREATE VIEW v AS {query}; GRANT SELECT ON v TO phone;"
+        );
+        let app = Arc::new(App::from_sql(&sql).unwrap());
+        let mut cluster = Cluster::running(app.clone(), 1, Tuning::default());
+        let mut phone = phone_of(app, "phone", "red", &["v"]);
+        let mut session = phone.device.begin_sync();
+        while session.outcome().is_none() {
+            let mut exchange = phone.request(&session);
+            let features = &mut exchange.request.sdk.features;
+            *features = features.without(Feature::NarrowTalliesV1);
+            let reply = cluster.sync(0, phone.identity.caller(), &exchange.request);
+            let Phone { device, disk, .. } = &mut phone;
+            device.receive(cluster.now_ms, disk, &mut session, &exchange, &reply).unwrap();
+        }
+        assert_eq!(session.outcome().unwrap().current, is_served, "{query}");
+        assert!(phone.sync(&mut cluster, 0).current, "{query}");
+    }
+}
