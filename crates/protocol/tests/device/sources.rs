@@ -5,7 +5,7 @@ use std::sync::Arc;
 use driftwood_flow::{App, Claims, Edit, Key, Row, Value};
 use driftwood_protocol::{Caller, Durability, Request, Tuning, Write};
 use driftwood_wire::device::Feature;
-use rand::{Rng, SeedableRng, rngs::StdRng};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{cluster::Cluster, phone::Phone};
 

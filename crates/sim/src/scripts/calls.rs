@@ -1,6 +1,6 @@
 //! Calls with an edit and an add count once, by whichever ways they reach an edge.
 
-use rand::{Rng, seq::IndexedRandom};
+use rand::{RngExt, seq::IndexedRandom};
 
 use super::{
     changes::{finish, more},
