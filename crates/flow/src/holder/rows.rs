@@ -76,22 +76,21 @@ impl Holder {
         });
     }
 
-    /// The versions in `feed` of the keys that are deleted once these `others` are joined in.
-    pub fn versions_deleted_by<'a>(
+    /// Those of these `versions` of `feed` whose keys it shows, and would not with them joined in.
+    pub fn deleting_versions<'a>(
         &self,
         feed: RelationId,
-        others: impl IntoIterator<Item = &'a Row>,
-    ) -> Vec<&Derivation> {
+        versions: &[&'a Derivation],
+    ) -> Vec<&'a Derivation> {
         let Some(table) = self.app.table_fed_by(feed) else { return Vec::new() };
-        let mut states = BTreeMap::new();
-        for version in others {
-            let state = states.entry(key_of_version(version));
-            let state = state.or_insert_with_key(|key| self.sent_row(table, key));
-            state.merge(&versions::join([version]));
-        }
-        states.retain(|key, state| !state.is_present() && self.sent_row(table, key).is_present());
-        let held = self.state(feed).carriers().flatten();
-        held.filter(|it| states.contains_key(&key_of_version(&it.row))).collect()
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
+        versions.iter().for_each(|&it| by_key.entry(key_of_version(&it.row)).or_default().push(it));
+        by_key.retain(|key, versions| {
+            let sent = self.sent_row(table, key);
+            let theirs = versions::join(versions.iter().map(|it| &it.row));
+            sent.is_present() && !sent.joined(&theirs).is_present()
+        });
+        by_key.into_values().flatten().collect()
     }
 }
 

@@ -19,13 +19,13 @@ use crate::{
     view::maintained::Maintained,
 };
 
-/// Why a held relation is not what an edge would send now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shortfall {
+/// How a held relation falls short of what an edge would send now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Shortfall {
     /// It is the slice of earlier claims.
-    EarlierSlice,
-    /// It is not fetched, since the role may no longer read it.
-    Denied,
+    pub is_earlier_slice: bool,
+    /// It has missed downloads, since the role may not read it.
+    pub is_denied: bool,
 }
 
 /// How a view is being derived.
@@ -77,8 +77,11 @@ impl Holder {
         let (app, mut chosen) = (self.app.clone(), BTreeMap::new());
         for (view, _) in app.relations().filter(|(_, it)| it.is_view()) {
             let now = self.derived.get(&view);
-            if now.is_some_and(|it| it.claims != self.claims && self.reads_earlier_slice(&it.plan))
-            {
+            let awaits_slices = |it: &Derived| {
+                let Shortfall { is_earlier_slice, is_denied } = self.shortfall_of(&it.plan);
+                it.claims != self.claims && is_earlier_slice && !is_denied
+            };
+            if now.is_some_and(awaits_slices) {
                 continue;
             }
             let wanted =
@@ -105,22 +108,28 @@ impl Holder {
             None if is_sent || !are_held(self.app.variables_of(view)) => return None,
             None => self.app.plan_to_derive(view, &self.app)?,
         };
-        // A view that is no longer sent can follow its inputs all the same.
-        let is_fetched =
-            |id| !self.shortfalls.contains_key(&id) || self.shortfalls.contains_key(&view);
-        let is_usable = |id| !is_sent || !self.awaited.contains(&id) && is_fetched(id);
+        let Shortfall { is_earlier_slice, is_denied } = self.shortfall_of(&plan);
+        // A view that is no longer sent either can follow those of its inputs that are.
+        let is_stuck = is_denied && !self.shortfalls.get(&view).is_some_and(|it| it.is_denied);
+        let is_awaited = |id| self.awaited.contains(&self.app.feed_of(id));
+        if is_earlier_slice || is_sent && (is_stuck || plan.variables().into_iter().any(is_awaited))
+        {
+            return None;
+        }
         let condition = |table: RelationId| {
             condition_of_reads(self.policies.get(&table)?, self.claims.role(), table)
         };
-        let is_whole = plan.variables().into_iter().map(|id| self.app.feed_of(id)).all(is_usable)
-            && !self.reads_earlier_slice(&plan)
-            && stays_within(&self.app, &plan, &condition);
-        is_whole.then_some(plan)
+        stays_within(&self.app, &plan, &condition).then_some(plan)
     }
 
-    pub(super) fn reads_earlier_slice(&self, plan: &Plan) -> bool {
-        let shortfall = |id| self.shortfalls.get(&self.app.feed_of(id));
-        plan.variables().into_iter().any(|id| shortfall(id) == Some(&Shortfall::EarlierSlice))
+    /// That of all the inputs of `plan` together.
+    fn shortfall_of(&self, plan: &Plan) -> Shortfall {
+        let inputs = plan.variables().into_iter();
+        let each = inputs.filter_map(|id| self.shortfalls.get(&self.app.feed_of(id)));
+        each.fold(Shortfall::default(), |all, it| Shortfall {
+            is_earlier_slice: all.is_earlier_slice || it.is_earlier_slice,
+            is_denied: all.is_denied || it.is_denied,
+        })
     }
 
     /// Has each of the `chosen` views derived in that way, or not at all. Watchers hear the difference.

@@ -181,6 +181,9 @@ impl Device {
         if *identity != self.identity {
             if identity.role != self.identity.role || identity.claims != self.identity.claims {
                 self.subscriptions.set_claims(disk, &identity.claims_in_role());
+                // The last sync has shown its own writes only as far as they changed the old slices.
+                self.unreflected.widen();
+                self.unreflected.save(disk);
                 self.record.outdate_plans();
             }
             self.identity.clone_from(identity);

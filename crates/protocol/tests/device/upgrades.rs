@@ -748,7 +748,7 @@ fn a_game_of_c662031f_is_sent_every_key_and_exact_counts_but_no_more_of_a_limit(
             let Phone { device, disk, .. } = &mut phone;
             device.receive(cluster.now_ms, disk, &mut session, &exchange, &reply).unwrap();
         }
-        assert!(is_whole(session.outcome().unwrap()));
+        assert_eq!(is_whole(session.outcome().unwrap()), !query.contains("LIMIT"), "{query}");
         assert_eq!(held(&phone), wide, "{query}");
     }
 }

@@ -48,7 +48,8 @@ fn a_phone_that_brings_an_edge_its_own_write_doubles_nothing() -> Result<()> {
         world.run_for(4000)?;
         world.finish_sync(0, A)?;
         world.finish_sync(0, D)?;
-        assert_eq!(world.status(D).events.get("relayed_edits_taken"), Some(&1));
+        let events = world.status(D).events;
+        assert_eq!(events.get("relayed_edits_taken"), Some(&1), "{events:?} {:#?}", world.story);
         assert_eq!(world.read_level(D, "probes")?, 1);
         world.network.mend(&[&deaf[..], &absent].concat());
         finish(world)?;

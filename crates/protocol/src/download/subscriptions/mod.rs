@@ -183,10 +183,9 @@ impl Subscriptions {
             // What is granted again stays behind the rest until it has been fetched.
             it.has_missed_downloads = !followed.may_read(self.claims.role(), relation)
                 || it.has_missed_downloads && !it.shown_frontier().covers(&shown);
-            match it.shows_earlier_slice() {
-                true => Some((relation, Shortfall::EarlierSlice)),
-                false => it.has_missed_downloads.then_some((relation, Shortfall::Denied)),
-            }
+            let (is_earlier_slice, is_denied) = (it.shows_earlier_slice(), it.has_missed_downloads);
+            (is_earlier_slice || is_denied)
+                .then_some((relation, Shortfall { is_earlier_slice, is_denied }))
         };
         let shortfalls = self.each.iter_mut().filter_map(shortfall).collect();
         self.holder.set_reader(&self.claims, shortfalls);

@@ -461,13 +461,23 @@ impl Subscription {
         mut digests: BTreeSet<Digest>,
     ) {
         if !digests.is_empty() {
-            let (shown, relation) = (self.shown_frontier().clone(), self.archive.relation());
-            let withdrawn = self.withdrawn.get_or_insert_default();
-            withdrawn.shown = shown.joined(edits);
-            withdrawn.digests.append(&mut digests);
-            withdrawn.save(disk, relation);
-            withdrawn.hide(holder, &self.held, relation);
+            self.change_withdrawn(disk, holder, edits, |it| it.digests.append(&mut digests));
         }
+    }
+
+    fn change_withdrawn(
+        &mut self,
+        disk: &mut dyn Storage,
+        holder: &mut Holder,
+        edits: &DotSet,
+        change: impl FnOnce(&mut Withdrawn),
+    ) {
+        let (shown, relation) = (self.shown_frontier().clone(), self.archive.relation());
+        let withdrawn = self.withdrawn.get_or_insert_default();
+        withdrawn.shown = shown.joined(edits);
+        change(withdrawn);
+        withdrawn.save(disk, relation);
+        withdrawn.hide(holder, &self.held, relation);
     }
 
     /// Shows the counts of a download that cannot be applied.

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::{
-    App, Derivation, Holder, Key, RelationId, Support, Value, ViewShape, ViewState,
+    App, Derivation, Holder, Key, RelationId, Row, Support, Value, ViewShape, ViewState,
 };
 use driftwood_lattice::{Dot, DotSet, Lattice, Level};
 use foldhash::{HashMap, HashSet};
@@ -29,6 +29,7 @@ use crate::{
 };
 
 const WITHDRAWN: &[u8] = &[5];
+const DELETES: &[u8] = &[25];
 
 /// The derivations of the applied pieces that the holder does not have.
 #[derive(Default, Serialize, Deserialize)]
@@ -36,6 +37,9 @@ pub(super) struct Withdrawn {
     /// The edits of the applied pieces, and of each edge that has withdrawn something.
     pub shown: DotSet,
     pub digests: BTreeSet<Digest>,
+    /// Of a device table, the holder has these versions too, which delete their rows. They have a record of their own.
+    #[serde(skip)]
+    pub deletes: BTreeSet<Derivation>,
 }
 
 /// Names a derivation.
@@ -65,16 +69,31 @@ impl Withdrawn {
         disk: &mut dyn Storage,
         relation: RelationId,
     ) -> Result<Option<Self>, DownloadError> {
-        let withdrawn = disk.get(&key(relation)).map(|record| stored::decode(&record));
-        withdrawn.transpose().or(Err(DownloadError::Malformed))
+        let Some(record) = disk.get(&key(WITHDRAWN, relation)) else { return Ok(None) };
+        let withdrawn = stored::decode(&record).or(Err(DownloadError::Malformed))?;
+        let deletes = disk.get(&key(DELETES, relation)).map(|record| stored::decode(&record));
+        let deletes: Option<Vec<(Row, Vec<Dot>)>> =
+            deletes.transpose().or(Err(DownloadError::Malformed))?;
+        let version =
+            |(row, dots): (_, Vec<_>)| Derivation { row, support: dots.into_iter().collect() };
+        Ok(Some(Self {
+            deletes: deletes.into_iter().flatten().map(version).collect(),
+            ..withdrawn
+        }))
     }
 
     pub fn save(&self, disk: &mut dyn Storage, relation: RelationId) {
-        disk.put(&key(relation), &stored::encode(self));
+        disk.put(&key(WITHDRAWN, relation), &stored::encode(self));
+        if !self.deletes.is_empty() {
+            let deletes =
+                self.deletes.iter().map(|it| (&it.row, Vec::from_iter(it.support.iter())));
+            disk.put(&key(DELETES, relation), &stored::encode(&Vec::from_iter(deletes)));
+        }
     }
 
     pub fn erase(disk: &mut dyn Storage, relation: RelationId) {
-        disk.delete(&key(relation));
+        disk.delete(&key(WITHDRAWN, relation));
+        disk.delete(&key(DELETES, relation));
     }
 
     /// Takes the derivations out of `holder`, which holds `relation` as `app` defines it.
@@ -82,7 +101,7 @@ impl Withdrawn {
         let state = holder.state(relation);
         let carriers = state.carriers().enumerate().map(|(carrier, derivations)| {
             let stays = |it: &&Derivation| !self.digests.contains(&digest(carrier, it));
-            derivations.iter().filter(stays).cloned().collect()
+            derivations.iter().filter(stays).chain(&self.deletes).cloned().collect()
         });
         let (dead, shadows) = (state.dead().clone(), state.shadows().clone());
         let rest = ViewState::from_parts(carriers.collect(), dead, shadows, state.bounds().clone());
@@ -187,6 +206,6 @@ pub(super) fn digest(carrier: usize, Derivation { row, support }: &Derivation) -
     xxh3_128(&bytes.expect("a derivation serializes")).to_le_bytes()
 }
 
-fn key(relation: RelationId) -> Vec<u8> {
-    Space::Views.key(&[WITHDRAWN, &relation.0.to_be_bytes()])
+fn key(record: &[u8], relation: RelationId) -> Vec<u8> {
+    Space::Views.key(&[record, &relation.0.to_be_bytes()])
 }

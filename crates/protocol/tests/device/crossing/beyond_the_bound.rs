@@ -183,10 +183,14 @@ fn a_row_stays_if_it_has_a_second_derivation_that_the_edge_cannot_know() {
 fn a_removal_reaches_a_view_that_the_phone_computes_from_its_tables() {
     let (mut scene, _) = carrying_nothing();
     let mut visitor = Visitor::new(1, vec!["items", "owners"]);
-    scene.write(2, Write::Table(update("items", 1, 2, (-1).into())));
+    scene.write(2, Write::Table(delete("items", 1)));
+    // An edit takes no row from the table, though it would from the view.
+    scene.write(2, Write::Table(update("items", 0, 2, (-1).into())));
     assert!(visitor.sync(&mut scene, 0) && !visitor.sync(&mut scene, 2));
-    let dear = visitor.phone.device.holder().read(id("dear")).unwrap();
-    assert_eq!(keys(dear.iter()), [0].into());
+    for name in ["dear", "items"] {
+        let rows = visitor.phone.device.holder().read(id(name)).unwrap();
+        assert_eq!(keys(rows.iter()), [0].into(), "{name}");
+    }
 }
 
 #[test]

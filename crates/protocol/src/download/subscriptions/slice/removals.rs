@@ -19,6 +19,13 @@ pub(in crate::download::subscriptions) struct Edits<'a> {
     pub lacking: &'a DotSet,
 }
 
+impl Verified {
+    /// The rows that the edge has, and the device does not.
+    pub fn new_rows(&self) -> Vec<&Derivation> {
+        self.arrivals.iter().map(|(_, member)| &member.derivation).collect()
+    }
+}
+
 impl Slice {
     /// The held derivations, each with its carrier, that the edge of `download` has certainly removed.
     pub fn removed_by<'a>(
@@ -26,15 +33,9 @@ impl Slice {
         download: &Verified,
         edits: Edits,
         likeness: &Likeness,
-        holder: &'a Holder,
+        holder: &Holder,
     ) -> Vec<(usize, &'a Derivation)> {
         let Verified { draft, arrivals } = download;
-        // The versions of a device table's rows are a lattice, so any edge's say what the merge deletes.
-        if holder.app().table_fed_by(self.relation).is_some() {
-            let others = arrivals.iter().map(|(_, member)| &member.derivation.row);
-            let deleted = holder.versions_deleted_by(self.relation, others).into_iter();
-            return deleted.map(|it| (0, it)).filter(|it| !likeness.is_frozen(it.0)).collect();
-        }
         let Some(shadows) = &draft.shadows else { return Vec::new() };
         // The row was derived though its edge knew of this winner. So the winner has been deleted.
         let ended = shadows.iter().filter(|&&(_, winner)| edits.applied.contains(winner));
