@@ -210,7 +210,7 @@ impl Stranded {
             batches.extend(folded.into_iter().filter(|batch| batch.id.digest.is_some()));
         }
         // A device's batch has its rows among its updates, and the edge that takes it makes a new edit of them.
-        let of_devices = batches.iter_mut().filter(|batch| batch.id.digest.is_some());
+        let of_devices = batches.iter_mut().filter(|it| it.id.digest.is_some());
         of_devices.for_each(|batch| batch.edits.clear());
         let (with_edits, batches): (Vec<_>, _) =
             batches.into_iter().partition(Enclosure::has_edits);

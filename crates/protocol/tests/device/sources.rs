@@ -285,3 +285,123 @@ fn a_game_of_the_first_release_is_not_served_a_view_that_it_cannot_compile() {
         assert!(phone.sync(&mut cluster, 0).current, "{query}");
     }
 }
+
+/// A phone that cannot carry the edits of the side that it has left.
+mod crossing {
+    use super::*;
+
+    fn app() -> Arc<App> {
+        let sql = "
+            CREATE TABLE ads (id BIGINT PRIMARY KEY, price BIGINT NOT NULL, site BIGINT);
+            CREATE TABLE blocks (id BIGINT PRIMARY KEY, ad BIGINT NOT NULL);
+            CREATE TABLE sites (id BIGINT PRIMARY KEY, name TEXT);
+            CREATE TABLE shown (id BIGINT PRIMARY KEY, count COUNTER);
+            CREATE TABLE forms (id BIGINT PRIMARY KEY, note TEXT) WITH (writers = 'devices');
+            CREATE VIEW allowed AS SELECT id FROM ads a WHERE NOT EXISTS (SELECT 1 FROM blocks b WHERE b.ad = a.id);
+            CREATE VIEW cheapest AS SELECT id FROM ads ORDER BY price LIMIT 1;
+            CREATE VIEW placed AS SELECT a.id, s.name FROM ads a LEFT JOIN sites s ON s.id = a.site;
+            CREATE VIEW affordable AS SELECT a.id FROM ads a LEFT JOIN shown s ON s.id = a.id WHERE s.count + a.price < 25;
+            CREATE VIEW sold_once AS SELECT ad FROM blocks GROUP BY ad HAVING COUNT(*) < 2;
+            CREATE VIEW listed AS SELECT f.id FROM forms f JOIN sites s ON s.id = 1;
+            GRANT ALL ON ads, blocks, sites, forms TO operator;
+            GRANT SELECT ON ads, blocks, sites, forms TO phone;
+            GRANT SELECT ON allowed, cheapest, placed, affordable, sold_once, listed TO phone WITH UNMATCHED ROWS;";
+        Arc::new(App::from_sql(sql).unwrap())
+    }
+
+    fn insert(table: &str, numbers: &[i64]) -> Edit {
+        let (app, numbers) = (app(), numbers.iter().map(|&it| Value::Int(it)));
+        let table = app.find(table).unwrap();
+        let row = numbers.chain(std::iter::repeat(Value::Null)).take(app[table].columns.len());
+        Edit::Insert { table, row: Row::new(Vec::from_iter(row)) }
+    }
+
+    fn delete(table: &str, id: i64) -> Edit {
+        Edit::Delete { table: app().find(table).unwrap(), key: id.into() }
+    }
+
+    fn write(cluster: &mut Cluster, seat: u16, edits: impl IntoIterator<Item = Edit>) {
+        let writes = edits.into_iter().map(Write::Table).collect();
+        let request = Request::Write(Caller::new("ops", "operator"), writes, Durability::Safe);
+        cluster.try_ask(seat, request).unwrap();
+        cluster.run(2000);
+    }
+
+    fn ids(phone: &Phone, name: &str) -> Vec<i64> {
+        read(phone, name).unwrap().iter().map(|row| row[0].as_int().unwrap()).collect()
+    }
+
+    /// Edges 0 and 1 have made the `first` edits, and edges 2 and 3 the `second`. The phone has been on both sides.
+    fn cross(names: &[&str], first: Vec<Edit>, second: Vec<Edit>) -> (Cluster, Phone) {
+        let mut cluster = Cluster::running(app(), 4, Tuning::default());
+        cluster.stop_relaying();
+        let ads = [[1, 10, 1], [2, 20, 1], [3, 30, 1]].map(|it| insert("ads", &it));
+        let others = [
+            ("blocks", &[1, 2][..]),
+            ("blocks", &[2, 2]),
+            ("blocks", &[3, 3]),
+            ("sites", &[1]),
+            ("forms", &[1]),
+            ("forms", &[2]),
+        ];
+        write(&mut cluster, 0, ads.into_iter().chain(others.map(|it| insert(it.0, it.1))));
+        cluster.apart.extend([2, 3]);
+        cluster.run(15_000);
+        write(&mut cluster, 0, first.into_iter().chain([insert("sites", &[9])]));
+        write(&mut cluster, 2, second);
+        let mut phone = phone_of(app(), "phone", "red", names);
+        assert!(phone.sync(&mut cluster, 0).current && !phone.sync(&mut cluster, 2).current);
+        (cluster, phone)
+    }
+
+    #[test]
+    fn no_row_appears_that_no_edge_has_shown() {
+        let second = || {
+            let blocks = [
+                delete("blocks", 3),
+                insert("blocks", &[4, 3]),
+                delete("blocks", 1),
+                insert("blocks", &[5, 2]),
+            ];
+            blocks.into_iter().chain([delete("ads", 1), insert("ads", &[4, 5, 1])]).collect()
+        };
+        for names in [&["allowed", "cheapest", "sold_once"][..], &["ads", "blocks"]] {
+            let (_, phone) = cross(names, vec![], second());
+            assert!(ids(&phone, "allowed").iter().all(|&id| id == 1), "{names:?}");
+            assert_eq!((ids(&phone, "cheapest"), ids(&phone, "sold_once")), (vec![1], vec![3]));
+        }
+    }
+
+    #[test]
+    fn a_row_leaves_only_if_the_merge_leaves_it_out() {
+        let second = vec![insert("ads", &[1, 11, 7]), insert("ads", &[2, 40, 1]), delete("ads", 3)];
+        let (_, phone) = cross(&["placed", "affordable"], vec![], second);
+        assert_eq!((ids(&phone, "placed"), ids(&phone, "affordable")), (vec![1, 2], vec![1]));
+    }
+
+    #[test]
+    fn a_deleted_row_of_a_device_table_leaves_and_stays_away() {
+        let (mut cluster, mut phone) =
+            cross(&["forms"], vec![], vec![delete("forms", 2), insert("forms", &[3])]);
+        assert_eq!(ids(&phone, "forms"), [1]);
+        phone.update(app());
+        assert!(!phone.sync(&mut cluster, 0).current);
+        assert_eq!(ids(&phone, "forms"), [1]);
+        write(&mut cluster, 2, [insert("forms", &[2])]);
+        cluster.apart.clear();
+        cluster.run(20_000);
+        assert!(phone.sync(&mut cluster, 0).current);
+        assert_eq!(ids(&phone, "forms"), [1, 2, 3]);
+    }
+
+    #[test]
+    fn the_first_download_of_its_tables_takes_no_view_back() {
+        let (mut cluster, mut phone) =
+            cross(&["listed"], vec![delete("forms", 1)], vec![insert("sites", &[8])]);
+        for name in ["forms", "sites"] {
+            phone.device.subscribe(&mut phone.disk, app().find(name).unwrap()).unwrap();
+        }
+        assert!(!phone.sync(&mut cluster, 2).current);
+        assert_eq!(ids(&phone, "listed"), [2]);
+    }
+}

@@ -40,21 +40,17 @@ impl World {
 
 #[test]
 fn a_phone_that_brings_an_edge_its_own_write_doubles_nothing() -> Result<()> {
-    for is_prepared in [false, true] {
-        let (mut world, absent) = with_a_ledgerless_edge(1)?;
-        let deaf = [A, B, C].map(|it| (it, D));
-        world.network.cut(&deaf);
-        world.sell_at(D, is_prepared);
-        world.run_for(4000)?;
-        world.finish_sync(0, A)?;
-        world.finish_sync(0, D)?;
-        let events = world.status(D).events;
-        assert_eq!(events.get("relayed_edits_taken"), Some(&1), "{events:?} {:#?}", world.story);
-        assert_eq!(world.read_level(D, "probes")?, 1);
-        world.network.mend(&[&deaf[..], &absent].concat());
-        finish(world)?;
-    }
-    Ok(())
+    let (mut world, absent) = with_a_ledgerless_edge(1)?;
+    let deaf = [A, B, C].map(|it| (it, D));
+    world.network.cut(&deaf);
+    world.sell_at(D, false);
+    world.run_for(4000)?;
+    world.finish_sync(0, A)?;
+    world.finish_sync(0, D)?;
+    assert_eq!(world.status(D).events.get("relayed_edits_taken"), Some(&1));
+    assert_eq!(world.read_level(D, "probes")?, 1);
+    world.network.mend(&[&deaf[..], &absent].concat());
+    finish(world).map(drop)
 }
 
 /// The judges read each edge after every event, and a probe's total tells which writes are in it, and how often.

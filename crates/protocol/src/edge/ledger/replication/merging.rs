@@ -166,14 +166,15 @@ impl Ledgers {
     /// device sends its pieces again, and is not charged for those that are held as they are.
     pub fn merge_lone(&mut self, is_own: impl Fn(WriterId) -> bool, tree: &mut Tree, io: &mut Io) {
         let Merging { places, repeats_from, unanswered_rounds } = &mut self.merging;
-        let (from, to) = (places[0], places[1]);
+        // A client whose batch is dropped for a longer one has stopped waiting, so repeats need only one round.
+        let (from, to, repeats_to) = (places[0], places[1], places[WAITING_ROUNDS]);
         places.rotate_left(1);
         places[WAITING_ROUNDS] = self.pending.taken();
         *unanswered_rounds = unanswered_rounds.saturating_add(1);
         if *unanswered_rounds > UNANSWERED_ROUNDS {
-            let from = std::mem::replace(repeats_from, to);
-            for writer in self.writers_between(from..to) {
-                repeating(self.mergeable(writer, to))
+            let from = std::mem::replace(repeats_from, repeats_to);
+            for writer in self.writers_between(from..repeats_to) {
+                repeating(self.mergeable(writer, repeats_to))
                     .into_iter()
                     .for_each(|it| self.merge(it, tree, io));
             }
