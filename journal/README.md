@@ -53,6 +53,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [storage-versions](storage-versions.md), [full-disk](full-disk.md)
 - [rotation](rotation.md): revoking subjects, and new keys with no restart
 - [write-policies](write-policies.md): which token and which policy judge a saved write, and when a refusal is final
+- [calls-without-a-keeper](calls-without-a-keeper.md): what a side of a split shows of a device's call, and why a sale waits
 - [ties](ties.md): adds that keep their order, and tokens that add up
 - [outside-issuers](outside-issuers.md): tokens of a login service, and where its keys come from
 - [dialling](dialling.md): slow name servers, dead addresses, proxies and a public certificate
