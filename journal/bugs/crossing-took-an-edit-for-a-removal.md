@@ -7,7 +7,7 @@
 **Cause.** Rows were compared by every column that any condition read, in the view or in any view that the phone computed. An unlike row was withdrawn, wherever it stood in the plan.
 
 **Fix.** `flow/view/likeness.rs` runs the old and the new row up the plan, as far as each alone decides the outcome. One goes only if the other fails a condition, or gives another key. A table's rows are compared by key alone.
-Nothing is withdrawn under a `LIMIT`, on the right of a left join, or under an aggregate that decides the keys, nor from a table that a derived view reads in such a place.
+Nothing is withdrawn under a `LIMIT`, on the right of a left join, or under an aggregate that decides the keys, nor from a table that a derived view reads in such a place, if the role is granted that view. Otherwise a server's report would keep removals from every phone.
 Versions of a device table are a lattice, so the phone joins in those that delete a row.
 
 **A wrong guess.** We first withdrew the deleted row's versions. The simulator then saw the key's state go back, which would have let a new insert lose to the tombstone.

@@ -250,7 +250,11 @@ impl Holder {
 
     /// How to compare the derivations of `relation`, which is held as `source` defines it.
     pub fn likeness(&self, relation: RelationId, source: &App) -> Likeness {
-        let readers = self.derived.values().map(|it| (&*self.app, &it.plan));
+        // A report for servers must not keep removals from every device that happens to hold its tables.
+        let is_for_it =
+            |view| self.app.may_read(self.claims.role(), view) || self.app.reads_local_table(view);
+        let readers = self.derived.iter().filter(|(view, _)| is_for_it(**view));
+        let readers = readers.map(|(_, it)| (&*self.app, &it.plan));
         Likeness::new(source, relation, readers)
     }
 

@@ -90,7 +90,6 @@ impl<'a> Judge<'a> {
         let hidden = DotSet::from_iter(ended.iter().map(|it| it.0)).difference(&preview.excerpted);
         let is_unknown =
             |dot| [&unknown, &preview.unreadable, &hidden].iter().any(|it| it.contains(dot));
-        let likeness = self.holder.likeness(self.relation, self.held);
         let is_known = |carrier, it: &'a Derivation| {
             // A row with the most memberships that are sent may have others.
             let memberships = self.memberships.get(&(carrier, it)).map_or(0, Vec::len);
@@ -100,15 +99,14 @@ impl<'a> Judge<'a> {
         let standing =
             self.standing(preview, &dead.joined(self.holder.state(self.relation).dead()));
         if !self.is_same_edition() {
-            let mut gone = self.without_keys(standing, is_known);
-            gone.retain(|&(carrier, _)| !likeness.is_frozen(carrier));
-            return gone;
+            return self.without_keys(standing, is_known);
         }
         let is_wanted = |carrier, it: &Derivation| {
             wanted.iter().any(|wanted| wanted.carrier == carrier && wanted.rows.has(&it.row))
         };
         let asked = Vec::from_iter(self.shown().filter(|&(carrier, it)| is_wanted(carrier, it)));
         let held = BTreeSet::from_iter(asked.iter().map(|&(carrier, it)| (carrier, &it.support)));
+        let likeness = self.holder.likeness(self.relation, self.held);
         let signature =
             |carrier, it: &Derivation| (carrier, likeness.signature(carrier, &it.row, self.holder));
 
@@ -125,8 +123,7 @@ impl<'a> Judge<'a> {
             left.map(|left| *left -= 1).is_some()
         };
         let is_gone = |&(carrier, it): &(usize, &'a Derivation)| {
-            !likeness.is_frozen(carrier)
-                && is_known(carrier, it)
+            is_known(carrier, it)
                 && !survivors.contains(&(carrier, &it.support))
                 && !has_stand_in(carrier, it)
         };

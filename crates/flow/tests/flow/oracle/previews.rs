@@ -54,10 +54,13 @@ pub fn check(
                 "{gone:?} goes, though the merge has it"
             );
         }
+        // A row that only all its columns identify cannot be told from its edit, so a new one may stand in for it.
+        let is_keyless = app[relation].is_view() && held.iter().all(|it| it.row.len() == key.len());
+        let mut stand_ins = standing(carrier).filter(|it| is_keyless && !held.contains(it));
         for kept in held.iter().filter(|it| !together.contains(it)) {
             let has_key = |it: &Derivation| key.iter().all(|&at| it.row[at] == kept.row[at]);
             ensure!(
-                standing(carrier).any(has_key),
+                standing(carrier).any(has_key) || stand_ins.next().is_some(),
                 "{kept:?} stays, though the merge lacks its key"
             );
         }

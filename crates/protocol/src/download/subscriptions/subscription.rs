@@ -16,10 +16,7 @@
 mod asking;
 mod sliced;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use driftwood_flow::{App, Claims, Holder, RelationId, ViewShape, ViewState};
 use driftwood_lattice::{DotProbe, DotSet, Lattice};
@@ -452,16 +449,19 @@ impl Subscription {
         Ok(())
     }
 
-    /// Withdraws derivations, on the word of an edge with `edits`.
+    /// Withdraws derivations, each with its carrier, on the word of an edge with `edits`. Not if that could add a row to a view.
     fn hide(
         &mut self,
         disk: &mut dyn Storage,
         holder: &mut Holder,
         edits: &DotSet,
-        mut digests: BTreeSet<Digest>,
+        mut digests: Vec<(usize, Digest)>,
     ) {
+        let likeness = holder.likeness(self.archive.relation(), &self.held);
+        digests.retain(|&(carrier, _)| !likeness.is_frozen(carrier));
         if !digests.is_empty() {
-            self.change_withdrawn(disk, holder, edits, |it| it.digests.append(&mut digests));
+            let digests = digests.into_iter().map(|(_, digest)| digest);
+            self.change_withdrawn(disk, holder, edits, |it| it.digests.extend(digests));
         }
     }
 

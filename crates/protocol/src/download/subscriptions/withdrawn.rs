@@ -143,7 +143,7 @@ impl Removals {
         })
     }
 
-    /// The held derivations to withdraw. The edge is `lacking` some of the edits that were shown, and
+    /// The held derivations to withdraw, each with its carrier. The edge is `lacking` some of the edits that were shown, and
     /// `value_of` finds the large values that the device has.
     pub fn select<'a>(
         &'a self,
@@ -152,7 +152,7 @@ impl Removals {
         relation: RelationId,
         lacking: &DotSet,
         value_of: impl Fn(Dot) -> Option<&'a Value>,
-    ) -> BTreeSet<Digest> {
+    ) -> Vec<(usize, Digest)> {
         let (state, likeness) = (holder.state(relation), holder.likeness(relation, app));
         let carriers = state.carriers().enumerate();
         let held = carriers.flat_map(|(carrier, all)| all.iter().map(move |it| (carrier, it)));
@@ -187,13 +187,13 @@ impl Removals {
             let is_known_there = !support.iter().any(|dot| lacking.contains(dot));
             is_known_there && support.iter().any(|dot| self.dead.contains(dot) || has_lost(dot))
         };
-        let mut withdrawn = BTreeSet::new();
-        for (carrier, derivation) in held.filter(|it| !likeness.is_frozen(it.0)) {
+        let mut withdrawn = Vec::new();
+        for (carrier, derivation) in held {
             let Derivation { row, support } = derivation;
             if is_overtaken(support) && !support.iter().any(|dot| hidden.contains(&dot)) {
                 match stand_ins.get_mut(&(carrier, likeness.signature(carrier, row, holder))) {
                     Some(count) if *count > 0 => *count -= 1,
-                    _ => _ = withdrawn.insert(digest(carrier, derivation)),
+                    _ => withdrawn.push((carrier, digest(carrier, derivation))),
                 }
             }
         }

@@ -69,8 +69,7 @@ impl Slice {
             let count = stand_ins.get_mut(&signature(row)).filter(|count| **count > 0);
             count.map(|count| *count -= 1).is_some()
         };
-        let held =
-            self.held.members.values().map(Member::row).filter(|it| !likeness.is_frozen(it.0));
+        let held = self.held.members.values().map(Member::row);
         held.filter(|row| fates.remove(row).is_some_and(|it| is_gone(&it)) && !take_stand_in(*row))
             .collect()
     }

@@ -172,7 +172,8 @@ impl Subscription {
         let lacking = &self.shown_frontier().difference(edits);
         let removed =
             self.slice.removed_by(download, Edits { applied, lacking }, &likeness, holder);
-        let digests = removed.into_iter().map(|(carrier, it)| digest(carrier, it)).collect();
+        let digests =
+            removed.into_iter().map(|(carrier, it)| (carrier, digest(carrier, it))).collect();
         self.hide(disk, holder, edits, digests);
     }
 
