@@ -124,6 +124,20 @@ impl Phone {
         self.finish(cluster, seat, session)
     }
 
+    /// Syncs at the first edge, and announces only what a game of `c662031f` does.
+    pub fn sync_as_first_release(&mut self, cluster: &mut Cluster) -> Outcome {
+        let mut session = self.device.begin_sync();
+        while session.outcome().is_none() {
+            let mut exchange = self.request(&session);
+            let features = &mut exchange.request.sdk.features;
+            *features = features.without(driftwood_wire::device::Feature::NarrowTalliesV1);
+            let reply = cluster.sync(0, self.identity.caller(), &exchange.request);
+            let Self { device, disk, .. } = self;
+            device.receive(cluster.now_ms, disk, &mut session, &exchange, &reply).unwrap();
+        }
+        session.outcome().unwrap()
+    }
+
     pub fn finish(&mut self, cluster: &mut Cluster, seat: u16, mut session: Session) -> Outcome {
         loop {
             self.exchange(cluster, seat, &mut session);

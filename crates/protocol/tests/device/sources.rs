@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use driftwood_flow::{App, Claims, Edit, Key, Row, Value};
 use driftwood_protocol::{Caller, Durability, Request, Tuning, Write};
-use driftwood_wire::device::Feature;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{cluster::Cluster, phone::Phone};
@@ -272,16 +271,7 @@ fn a_game_of_the_first_release_is_not_served_a_view_that_it_cannot_compile() {
         let app = Arc::new(App::from_sql(&sql).unwrap());
         let mut cluster = Cluster::running(app.clone(), 1, Tuning::default());
         let mut phone = phone_of(app, "phone", "red", &["v"]);
-        let mut session = phone.device.begin_sync();
-        while session.outcome().is_none() {
-            let mut exchange = phone.request(&session);
-            let features = &mut exchange.request.sdk.features;
-            *features = features.without(Feature::NarrowTalliesV1);
-            let reply = cluster.sync(0, phone.identity.caller(), &exchange.request);
-            let Phone { device, disk, .. } = &mut phone;
-            device.receive(cluster.now_ms, disk, &mut session, &exchange, &reply).unwrap();
-        }
-        assert_eq!(session.outcome().unwrap().current, is_served, "{query}");
+        assert_eq!(phone.sync_as_first_release(&mut cluster).current, is_served, "{query}");
         assert!(phone.sync(&mut cluster, 0).current, "{query}");
     }
 }

@@ -739,16 +739,8 @@ fn a_game_of_c662031f_is_sent_every_key_and_exact_counts_but_no_more_of_a_limit(
         assert!(is_whole(phone.sync(&mut cluster, 0)));
         assert_eq!(held(&phone), narrow, "{query}");
 
-        let mut session = phone.device.begin_sync();
-        while session.outcome().is_none() {
-            let mut exchange = phone.request(&session);
-            let features = &mut exchange.request.sdk.features;
-            *features = features.without(proto::Feature::NarrowTalliesV1);
-            let reply = cluster.sync(0, phone.identity.caller(), &exchange.request);
-            let Phone { device, disk, .. } = &mut phone;
-            device.receive(cluster.now_ms, disk, &mut session, &exchange, &reply).unwrap();
-        }
-        assert_eq!(is_whole(session.outcome().unwrap()), !query.contains("LIMIT"), "{query}");
+        let outcome = phone.sync_as_first_release(&mut cluster);
+        assert_eq!(is_whole(outcome), !query.contains("LIMIT"), "{query}");
         assert_eq!(held(&phone), wide, "{query}");
     }
 }
