@@ -10,3 +10,4 @@ pub(super) mod overlaid;
 mod paging;
 pub(super) mod receipts;
 pub(super) mod retry_queue;
+pub(super) mod undelivered;
