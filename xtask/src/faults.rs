@@ -12,6 +12,7 @@ use crate::{
 /// What cargo is told, to build what the cases run, and no more: each program is linked at length.
 pub const BUILD: &str = "build --release --package driftwood-cli --package driftwood-lab \
                          --package driftwood-sdk --package driftwood-sdk-bundle \
+                         --package driftwood-javascript \
                          --lib --bin driftwood --bin driftwood-lab --bin bundle";
 
 /// Each program that the cases run, and the Debian package that has it.
@@ -29,6 +30,10 @@ pub const PROGRAMS: &[(&str, &str)] = &[
     ("mcs", "mono-mcs"),
     ("mono", "mono-runtime"),
     ("pg_ctlcluster", "postgresql"),
+    ("node", "nodejs"),
+    ("npm", "npm"),
+    ("chromium", "chromium"),
+    ("firefox-esr", "firefox-esr"),
 ];
 
 /// Debian has one version of PostgreSQL, so this comes from conda-forge. `connectors_kit.py` names the folder too.
@@ -45,7 +50,7 @@ pub fn run(words: &[String]) -> Result<()> {
     // Its cases then fail or are skipped, and the others are played.
     install_postgresql_18().unwrap_or_else(|error| eprintln!("No PostgreSQL 18: {error:#}"));
     shell::run(&mut cargo(BUILD))?;
-    let mut cases = Command::new("python3");
+    let mut cases = shell::outside_cargo("python3");
     cases.arg(shell::root().join("faults/run")).arg("--bin").arg(shell::target()?.join("release"));
     shell::run(cases.args(words))
 }

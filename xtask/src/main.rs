@@ -75,7 +75,11 @@ enum Chore {
     },
     /// Build the npm package without Node's addon, in target/npm/package.
     #[command(hide = true)]
-    Npm,
+    Npm {
+        /// Build it in target/npm/faults, for the fault cases.
+        #[arg(long)]
+        for_faults: bool,
+    },
     /// Build the command, its container image and the SDKs' packages, in target/dist.
     Release(release::Options),
     /// Build the SDKs for C, Unity, Kotlin, Python, JavaScript and Swift, in target/sdk.
@@ -102,7 +106,8 @@ fn main() -> ExitCode {
         Chore::Mutants { check: true, .. } => mutants::check_types(),
         Chore::Mutants { build: true, .. } => mutants::build().map(drop),
         Chore::Mutants { names, jobs, .. } => mutants::run(&names, jobs),
-        Chore::Npm => npm::build().map(drop),
+        Chore::Npm { for_faults: true } => npm::build_in("faults").map(drop),
+        Chore::Npm { for_faults: false } => npm::build().map(drop),
         Chore::Release(options) => release::run(&options),
         Chore::Sdk => sdk::build().map(drop),
         Chore::Test(options) => check::run(&options),

@@ -24,6 +24,12 @@ const STACK: &str = "-Clink-arg=-zstack-size=4194304";
 
 /// Returns the package's folder, which is `target/npm/package`.
 pub fn build() -> Result<PathBuf> {
+    build_in("package")
+}
+
+/// The same, in the folder `name` beside that. A build empties its folder first, so users that run at
+/// once each need their own.
+pub fn build_in(name: &str) -> Result<PathBuf> {
     let home = target()?.join("npm");
     fs::create_dir_all(&home)?;
     let lock = fs::File::create(home.join("lock"))?;
@@ -32,7 +38,7 @@ pub fn build() -> Result<PathBuf> {
     build.args(["--target", TARGET, "--", STACK]).env("CARGO_TARGET_DIR", home.join("build"));
     shell::run(&mut build)?;
 
-    let package = home.join("package");
+    let package = home.join(name);
     _ = fs::remove_dir_all(&package);
     javascript::compile_sdk(&package.join("dist"))?;
     let module = home.join("build").join(TARGET).join("small/driftwood_javascript.wasm");

@@ -132,7 +132,7 @@ impl Check {
                 cores::lower_this_thread(Priority::Idle);
                 _ = is_installed && self.step(SCRIPTS_LINTS, &mut lint_scripts);
             });
-            // The SDKs' tests ask for it too, and then find it built. It may have to install Node.
+            // The SDKs' tests and the fault cases ask for it too, and then find it built. It may have to install Node.
             scope.spawn(move || {
                 self.installed.wait();
                 cores::lower_this_thread(Priority::Low);

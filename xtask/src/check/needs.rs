@@ -82,6 +82,7 @@ const NEEDS: &[(Tests, Need)] = &[
     (tests(FAULT_CASES, faults::POSTGRESQL_18_CASES), Need::Postgresql18),
     (tests(FAULT_CASES, &[]), Need::NamespacesAndLoopDevices),
     (tests(FAULT_CASES, &[]), Need::Programs(faults::PROGRAMS)),
+    (tests(FAULT_CASES, &[]), Need::WebAssembly),
 ];
 
 /// What a quick run leaves out, besides the fault cases that take longer than [`QUICK_CASE_S`].
