@@ -3,6 +3,7 @@
 //! The native library and the browser both read, listen and fail through this crate. They and the
 //! simulator each give [`sync`] a [`Shell`](sync::Shell), and so fail over, wait and resume in the same way.
 
+pub mod checksum;
 mod error;
 mod queues;
 pub mod read;

@@ -8,7 +8,7 @@ use driftwood_protocol::{
     Storage,
     device::{Device as Core, DeviceError},
 };
-use driftwood_store::Term;
+use driftwood_store::{Term, random};
 
 use crate::state::Commit;
 use crate::{Device, Error, Key, Operation, Row, StoreError, TallyOp, Undelivered, Value, WriteId};
@@ -86,7 +86,8 @@ impl Device {
         };
         let since_1970 = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let now_us = since_1970.as_micros().try_into().unwrap_or(i64::MAX);
-        let generator = Generator { subject: claims.subject(), now_us, random: &rand::random };
+        let random = &|| random().to_le_bytes();
+        let generator = Generator { subject: claims.subject(), now_us, random };
         let call = Call::new(self.app(), operations, &generator)?;
         let write = self.save(|core, disk| call.save(core, disk))?;
         Ok((write, call.inserted_rows().cloned().collect()))

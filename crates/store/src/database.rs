@@ -15,11 +15,12 @@ use std::fs::{self, File};
 use std::num::Wrapping;
 use std::path::Path;
 
+use driftwood_device::checksum;
 use driftwood_protocol::{STORAGE_VERSIONS, version_by_records};
 use rusqlite::config::DbConfig;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags, Params, Row, params_from_iter};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::manifest::{MANIFEST_KEY, Manifest};
 use crate::version::StoredVersion;
@@ -329,7 +330,7 @@ impl Database {
         let upsert = "INSERT INTO entries VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = ?2";
         let replaced = self.sum("SELECT key, value FROM entries WHERE key = ?", [key])?;
         self.added_sum.update(|sum| sum - replaced + summand(key, value));
-        let checksummed = [value, &checksum(key, value)].concat();
+        let checksummed = checksum::append(key, value);
         if key.len() + value.len() <= SMALL_BYTES_MAX {
             return self.execute(upsert, (key, checksummed));
         }
@@ -540,13 +541,9 @@ pub(crate) fn unless_damaged<T>(read: Result<T, StoreError>) -> Result<Option<T>
     }
 }
 
-fn checksum(key: &[u8], value: &[u8]) -> [u8; 4] {
-    (xxh3_64_with_seed(value, xxh3_64(key)) as u32).to_le_bytes()
-}
-
 /// What an entry adds to the manifest's sum.
 fn summand(key: &[u8], value: &[u8]) -> Wrapping<u64> {
-    Wrapping(if key == MANIFEST_KEY { 0 } else { u32::from_le_bytes(checksum(key, value)).into() })
+    Wrapping(if key == MANIFEST_KEY { 0 } else { checksum::summand(key, value) })
 }
 
 fn key_check(key: &[u8]) -> i64 {
@@ -554,10 +551,7 @@ fn key_check(key: &[u8]) -> i64 {
 }
 
 fn verify_checksum<'a>(key: &[u8], checksummed: &'a [u8]) -> Result<&'a [u8], StoreError> {
-    match checksummed.split_last_chunk() {
-        Some((value, stored)) if *stored == checksum(key, value) => Ok(value),
-        _ => Err(damaged("a checksum does not match")),
-    }
+    checksum::verify(key, checksummed).ok_or_else(|| damaged("a checksum does not match"))
 }
 
 fn blob<'a>(row: &'a Row, column: usize) -> Result<&'a [u8], StoreError> {

@@ -39,5 +39,4 @@ pub use snapshot::{SNAPSHOT_FILE, snapshot, verify_snapshot};
 pub use spare::SpareFile;
 pub use store::{Options, Store};
 pub use usage::{Usage, usage};
-pub use witness::Term;
-pub use witness::WitnessFlaw;
+pub use witness::{Term, WitnessFlaw, random};

@@ -265,8 +265,8 @@ fn unless_full<T>(made: Result<T, StoreError>) -> Result<Option<T>, StoreError> 
     }
 }
 
-/// From the system. A thread's own generator is gone while the process exits, and a fork copies it.
-pub(crate) fn random() -> u128 {
+/// Random bits from the system. A thread's own generator is gone while the process exits, and a fork copies it.
+pub fn random() -> u128 {
     let mut bytes = [0; ID_BYTES];
     SysRng.try_fill_bytes(&mut bytes).expect("the system has random numbers");
     u128::from_le_bytes(bytes)

@@ -89,17 +89,36 @@ impl Answer {
     }
 
     pub fn status(status: Status) -> Self {
+        // No `..`, so that a new field cannot be left out unnoticed.
+        let Status {
+            saved,
+            safe,
+            in_doubt,
+            waiting,
+            refused,
+            overruled,
+            expired,
+            blind,
+            last_sync_ms,
+            writers,
+            forks,
+            folded: _,
+            home: _,
+            resets: _,
+            version: _,
+        } = status;
         Self::plain(json!({
-            "saved": status.saved,
-            "safe": status.safe,
-            "inDoubt": status.in_doubt,
-            "waiting": status.waiting,
-            "refused": status.refused,
-            "lastSyncMs": status.last_sync_ms,
-            "writers": status.writers,
-            "forks": status.forks,
-            "blind": status.blind,
-            "overruled": status.overruled,
+            "saved": saved,
+            "safe": safe,
+            "inDoubt": in_doubt,
+            "waiting": waiting,
+            "refused": refused,
+            "lastSyncMs": last_sync_ms,
+            "writers": writers,
+            "forks": forks,
+            "expired": expired,
+            "blind": blind,
+            "overruled": overruled,
         }))
     }
 

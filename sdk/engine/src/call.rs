@@ -8,6 +8,7 @@ use driftwood_device::{Error, Operation as Resolved, read};
 use driftwood_flow::{App, Key, TallyOp, Value};
 use serde::Deserialize;
 
+use crate::browser::Arrival;
 use crate::values::{self, Given};
 
 #[derive(Deserialize)]
@@ -55,6 +56,8 @@ pub struct Options {
     pub witness_folder: Option<String>,
     pub ca: Option<String>,
     pub proxy: Option<String>,
+    #[serde(default)]
+    pub arrival: Arrival,
 }
 
 #[derive(Deserialize)]

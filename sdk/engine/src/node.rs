@@ -63,7 +63,7 @@ fn serve(calls: mpsc::Receiver<(u32, Vec<u8>)>, tell: &Tell) {
         match (Call::parse(&json), &mut opened) {
             (Err(error), _) => tell(id, Err(error)),
             (Ok(Call::Close), _) => {
-                opened.take().inspect(|it| it.device.close());
+                drop(opened);
                 return tell(id, Ok(Answer::done()));
             }
             (Ok(Call::Open(options)), None) => {
@@ -79,6 +79,13 @@ fn serve(calls: mpsc::Receiver<(u32, Vec<u8>)>, tell: &Tell) {
 
 fn guard<T>(call: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
     catch_unwind(AssertUnwindSafe(call)).unwrap_or(Err(Error::Panicked))
+}
+
+/// A sync's thread has a clone of the device, which would keep the folder locked after JavaScript has gone.
+impl Drop for Opened {
+    fn drop(&mut self) {
+        self.device.close();
+    }
 }
 
 impl Opened {

@@ -95,7 +95,8 @@ fn convert(given: &Given, ty: Type) -> Result<Value, String> {
         (_, Type::Int) => integer(given).map(Value::Int),
         (Given::Boolean(value), Type::Bool) => Ok((*value).into()),
         (Given::Number(text), Type::Real) => {
-            text.parse::<f64>().map(Value::from).map_err(|cause| cause.to_string())
+            let number = text.parse::<f64>().map_err(|cause| cause.to_string())?;
+            Ok(Value::Real(number.try_into()?))
         }
         (Given::String(text), Type::Text) => Ok(text.as_str().into()),
         (Given::Bytes(text), Type::Bytes) => {

@@ -4,7 +4,16 @@ import { DriftwoodError, type Failure } from "./error.js";
 import type { Operation, Options, SyncReport } from "./types.js";
 import { Reader, type Tagged } from "./values.js";
 
-export type Settings = Options & { syncIntervalMs: number };
+export type Settings = Options & { syncIntervalMs: number; arrival?: Arrival };
+
+/** How a page comes to a device. */
+export interface Arrival {
+  /** It has called `open`, and has not only lost its worker. Otherwise the device's token and edges stand. */
+  bringsToken: boolean;
+  /** No other page has the device open. */
+  isAlone: boolean;
+  session: number | undefined;
+}
 
 export interface TaggedQuery {
   name: string;
@@ -51,6 +60,8 @@ export type Call = EngineCall | { next: number } | { syncsEnded: null } | { sync
 export interface Answer {
   json: unknown;
   values?: Uint8Array;
+  /** With a browser's answer to `open`. */
+  session?: number | undefined;
 }
 
 /** The answer to `sync` and `syncAfter`. Syncs are numbered from 1. */

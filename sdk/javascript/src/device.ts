@@ -1,5 +1,6 @@
 import type { Answer, Call, Connection, Settings, Synced, TaggedWrite } from "./calls.js";
 import { CLOSED, DriftwoodError, invalid } from "./error.js";
+import { checkFields, checkObject, checkOptions, checkWrite } from "./fields.js";
 import type {
   Change,
   Columns,
@@ -45,6 +46,7 @@ export interface Opener {
 export function opener(connect: (settings: Settings) => Promise<Connection>): Opener {
   return {
     async open(options) {
+      checkOptions(options);
       const syncIntervalMs = options.syncIntervalMs ?? SYNC_INTERVAL_MS;
       return new Device(await connect({ ...options, syncIntervalMs }));
     },
@@ -152,7 +154,9 @@ export class Device<S extends Schema = Untyped> {
   }
 
   /** The rows of a variable or view, in order. */
-  async rows<N extends Name<S>>(name: N, { key, after, limit }: Query<S[N]> = {}): Promise<S[N]["row"][]> {
+  async rows<N extends Name<S>>(name: N, query: Query<S[N]> = {}): Promise<S[N]["row"][]> {
+    checkFields(query, "a query", ["key", "after", "limit"]);
+    const { key, after, limit } = query;
     const last = after && tagColumns(after);
     return rowsOf(await this.#call({ rows: { name, key: tagKey(key ?? []), after: last, limit: whole(limit) } }));
   }
@@ -166,8 +170,9 @@ export class Device<S extends Schema = Untyped> {
   async waitFor(
     sql: string,
     parameters: readonly (Value | Date)[] = [],
-    { signal }: Until = {},
+    until: Until = {},
   ): Promise<Record<string, Value>[]> {
+    const signal = signalOf(until);
     const select = { sql, parameters: tagKey(parameters), isThreshold: true };
     for (;;) {
       const answer = await this.#wait(signal, () => this.#call({ select }, signal));
@@ -187,7 +192,8 @@ export class Device<S extends Schema = Untyped> {
   }
 
   /** A reset with all the rows, and then what each write or download changes, until the device is closed. */
-  async *changes<N extends Name<S>>(name: N, { signal }: Until = {}): AsyncGenerator<Change<S[N]["row"]>, void> {
+  async *changes<N extends Name<S>>(name: N, until: Until = {}): AsyncGenerator<Change<S[N]["row"]>, void> {
+    const signal = signalOf(until);
     let listener: { id: number; generation: number } | undefined;
     try {
       for (;;) {
@@ -218,7 +224,8 @@ export class Device<S extends Schema = Untyped> {
   }
 
   /** How each sync ends from now on, whoever asked for it. A slow reader is given only the latest. */
-  syncs({ signal }: Until = {}): AsyncGenerator<SyncReport | DriftwoodError, void> {
+  syncs(until: Until = {}): AsyncGenerator<SyncReport | DriftwoodError, void> {
+    const signal = signalOf(until);
     const ended = this.#call({ syncsEnded: null }).then(
       (answer) => ({ number: answer.json as number, generation: this.#connection.generation }),
       () => undefined,
@@ -257,7 +264,8 @@ export class Device<S extends Schema = Untyped> {
   }
 
   async #write(writes: readonly AnyWrite[]): Promise<number> {
-    return (await this.#call({ write: writes.map(tagWrite) })).json as number;
+    if (!Array.isArray(writes)) throw invalid("`write` takes an array of writes");
+    return (await this.#call({ write: Array.from(writes, tagWrite) })).json as number;
   }
 
   #unlisten({ id, generation }: { id: number; generation: number }): void {
@@ -300,7 +308,14 @@ export class Device<S extends Schema = Untyped> {
   }
 }
 
-function tagWrite({ operation, variable, key, number, columns = {} }: AnyWrite): TaggedWrite {
+function signalOf(until: Until): AbortSignal | undefined {
+  checkFields(until, "the last argument", ["signal"]);
+  return until.signal;
+}
+
+function tagWrite(write: AnyWrite): TaggedWrite {
+  checkWrite(write);
+  const { operation, variable, key, number, columns = {} } = write;
   return {
     operation,
     variable,
@@ -311,6 +326,7 @@ function tagWrite({ operation, variable, key, number, columns = {} }: AnyWrite):
 }
 
 function tagColumns(columns: object): Record<string, Tagged> {
+  checkObject(columns, "a row");
   return Object.fromEntries(Object.entries(columns).map(([column, it]) => [column, tag(it)]));
 }
 

@@ -9,11 +9,11 @@ interface Life {
 }
 
 export type ToWorker = Life | { isOnline: true } | { id: number; call: Call };
-export type ToPage = Life | ({ id: number } & ({ answer: Answer } | { error: Failure }));
+/** `hasEnded` is the last word of a worker that ends itself. */
+export type ToPage = Life | { hasEnded: true } | ({ id: number } & ({ answer: Answer } | { error: Failure }));
 
-/** Takes a lock of a new name, and holds it until `signal`, or else for as long as this page or worker lives. */
-export function holdLock(signal?: AbortSignal): Promise<string> {
-  const name = `driftwood life ${crypto.randomUUID()}`;
+/** Shares a lock, by default of a new name, until `signal`, or else for as long as this page or worker lives. */
+export function holdLock(signal?: AbortSignal, name = `driftwood life ${crypto.randomUUID()}`): Promise<string> {
   return new Promise((resolve, reject) => {
     const hold = () => {
       resolve(name);
@@ -22,6 +22,10 @@ export function holdLock(signal?: AbortSignal): Promise<string> {
         signal?.addEventListener("abort", release);
       });
     };
-    navigator.locks.request(name, hold).catch(reject);
+    navigator.locks.request(name, { mode: "shared" }, hold).catch(reject);
   });
+}
+
+export async function countHolders(name: string): Promise<number> {
+  return ((await navigator.locks.query()).held ?? []).filter((it) => it.name === name).length;
 }

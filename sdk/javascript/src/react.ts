@@ -9,7 +9,7 @@ import type { Name, Schema } from "./types.js";
 export interface Live<Row> {
   /** In order. `undefined` until they have first been read, which needs no network. */
   rows?: Row[];
-  /** Why they are no longer followed. */
+  /** Why they cannot be read. It tries again after each sync. */
   error?: DriftwoodError;
 }
 
@@ -22,6 +22,9 @@ export function useRows<S extends Schema, N extends Name<S>>(device: Device<S> |
     const { signal } = controller;
     const show = (live: Live<S[N]["row"]>) => {
       if (!signal.aborted) setState({ device, name, live });
+    };
+    const showError = (error: unknown) => {
+      show({ error: new DriftwoodError(failureOf(error)) });
     };
     const follow = async () => {
       await device.subscribe(name);
@@ -36,9 +39,21 @@ export function useRows<S extends Schema, N extends Name<S>>(device: Device<S> |
         await changes.return();
       }
     };
-    follow().catch((error: unknown) => {
-      show({ error: new DriftwoodError(failureOf(error)) });
-    });
+    const persevere = async () => {
+      for (;;) {
+        // Begun first, so that a sync which ends meanwhile is not missed.
+        const syncs = device.syncs({ signal });
+        try {
+          await follow();
+          return;
+        } catch (error) {
+          showError(error);
+        }
+        if ((await syncs.next()).done) return;
+        await syncs.return();
+      }
+    };
+    persevere().catch(showError);
     return controller.abort.bind(controller, undefined);
   }, [device, name]);
   // The rows of another view, or of another device, must not show for even one render.

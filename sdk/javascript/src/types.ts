@@ -99,6 +99,8 @@ export interface Status {
   writers: number;
   /** How many of them a copy of the device has used too. */
   forks: number;
+  /** How many count nowhere, since their day closed before they were safe, and no export has them. */
+  expired: number;
   /** How many inserts and removes it has made in a set that its role may not read. Each may have no effect. */
   blind: number;
   /** How many inserts of rows have had no effect, and are not yet discarded. */

@@ -22,7 +22,10 @@ export function tag(value: unknown): Tagged {
   if (typeof value === "boolean") return { boolean: value };
   if (typeof value === "number") return { number: String(value) };
   if (typeof value === "bigint") return { bigint: String(value) };
-  if (typeof value === "string") return { string: value };
+  if (typeof value === "string") {
+    if (/\p{Surrogate}/u.test(value)) throw invalid("this text has half of a character, such as an emoji that was cut");
+    return { string: value };
+  }
   if (value instanceof Date && !Number.isNaN(value.getTime())) return { string: value.toISOString() };
   if (value instanceof Uint8Array) {
     return { bytes: btoa(Array.from(value, (byte) => String.fromCharCode(byte)).join("")) };
@@ -103,9 +106,11 @@ export class Reader {
 
   async rows(columns: string[], count: number): Promise<Record<string, Value>[]> {
     const rows = [];
+    // To assign to a column called `__proto__` would set the row's prototype, unless the row has that property.
+    const blank = Object.fromEntries(columns.map((column) => [column, null]));
     let sliceEnds = performance.now() + SLICE_MS;
     while (rows.length < count) {
-      const row: Record<string, Value> = {};
+      const row: Record<string, Value> = { ...blank };
       for (const column of columns) row[column] = this.value();
       if (rows.push(row) % 256 === 0 && performance.now() > sliceEnds) {
         await nextTask();

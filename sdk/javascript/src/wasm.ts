@@ -1,14 +1,14 @@
 // The boundary with the WebAssembly module, whose side is `sdk/engine/src/browser/host.rs`.
 
-import type { Database } from "./database.js";
+import { type Commit, type Database, Refusal } from "./database.js";
 import type { Fetch, Fetcher } from "./fetcher.js";
 import type { Engine, OnAnswer } from "./host.js";
 import { join, Reader, utf8 } from "./values.js";
 
 /** What the module may ask for. */
 type Request =
-  | { do: "enter" | "leave" }
-  | { do: "commit"; deletes: number; version: number }
+  | { do: "enter" | "page" | "leave" }
+  | ({ do: "commit" } & Commit)
   | { do: "sleep"; ms: number }
   | ({ do: "fetch" } & Fetch)
   | { do: "read"; id: number; ms: number }
@@ -57,7 +57,7 @@ export async function instantiate(
     on_request: (id: number, at: number, length: number) => {
       if (!surroundings) throw new Error("there is no device here");
       void serve(new Reader(view(at, length).slice()), surroundings)
-        .catch((error: unknown): Reply => ({ json: { failure: String(error) } }))
+        .catch((error: unknown): Reply => ({ json: error instanceof Refusal ? error.message : { failure: String(error) } }))
         .then(({ json, bytes }) => {
           if (id !== 0) give("reply", id, join([utf8(json)], bytes));
         });
@@ -84,8 +84,11 @@ async function serve(message: Reader, { database, fetcher }: Surroundings): Prom
   switch (request.do) {
     case "enter":
       return database.enter();
+    case "page":
+      return database.read();
     case "commit":
-      return { json: await database.commit(message, request) };
+      await database.commit(message, request);
+      break;
     case "fetch":
       return fetcher.fetch(request, message.rest);
     case "read":

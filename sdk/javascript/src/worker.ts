@@ -6,6 +6,7 @@ import { CLOSED, DriftwoodError, failureOf } from "./error.js";
 import { Fetcher } from "./fetcher.js";
 import { Host } from "./host.js";
 import { holdLock, type ToPage, type ToWorker } from "./ports.js";
+import type { Session } from "./session.js";
 import { instantiate } from "./wasm.js";
 
 const MINUTE_MS = 60_000;
@@ -13,6 +14,7 @@ const MINUTE_MS = 60_000;
 interface Shared {
   host: Host;
   opened: Answer;
+  session: Session;
   edges: string;
 }
 
@@ -41,14 +43,18 @@ async function compile(): Promise<WebAssembly.Module> {
 }
 
 async function start(settings: Settings): Promise<Shared> {
-  const [database, fetcher] = [new Database(settings.name ?? ""), new Fetcher()];
+  const module = (compiled ??= await compile());
+  const [database, fetcher] = [new Database(settings.name ?? "", settings.arrival?.session), new Fetcher()];
   // A module that has trapped is beyond use. The tabs start another worker, from what is stored.
   const onCrash = (cause: string) => {
     host.end({ kind: "Internal", message: `Driftwood has failed; writes are kept, and please report it: ${cause}` });
-    setTimeout(close);
+    setTimeout(() => {
+      for (const tab of tabs) tab.post({ hasEnded: true });
+      close();
+    });
   };
-  const host: Host = new Host(await instantiate((compiled ??= await compile()), { database, fetcher, onCrash }));
-  return { host, opened: await host.call({ open: settings }), edges: JSON.stringify(settings.edges) };
+  const host: Host = new Host(await instantiate(module, { database, fetcher, onCrash }));
+  return { host, opened: await host.call({ open: settings }), session: database.session, edges: JSON.stringify(settings.edges) };
 }
 
 class Tab {
@@ -58,7 +64,7 @@ class Tab {
   constructor(port: MessagePort) {
     this.#port = port;
     void life.then((lock) => {
-      this.#post({ lock });
+      this.post({ lock });
       port.onmessage = ({ data }: MessageEvent<ToWorker>) => {
         if ("id" in data) void this.#reply(data.id, data.call);
         else if ("lock" in data) void navigator.locks.request(data.lock, () => inTurn(() => this.#leave()));
@@ -70,9 +76,9 @@ class Tab {
   async #reply(id: number, call: Call): Promise<void> {
     try {
       const answer = await this.#answer(call);
-      this.#post({ id, answer }, answer.values ? [answer.values.buffer] : []);
+      this.post({ id, answer }, answer.values ? [answer.values.buffer] : []);
     } catch (error) {
-      this.#post({ id, error: failureOf(error) });
+      this.post({ id, error: failureOf(error) });
     }
   }
 
@@ -89,7 +95,7 @@ class Tab {
 
   /** A later tab brings its token and its edges. The other settings stay the first one's. */
   async #join(settings: Settings): Promise<Answer> {
-    if (shared) {
+    if (shared && settings.arrival?.bringsToken) {
       await shared.host.call({ setToken: settings.token });
       const edges = JSON.stringify(settings.edges);
       if (edges !== shared.edges) await shared.host.call({ setEdges: settings.edges });
@@ -98,7 +104,7 @@ class Tab {
     }
     shared ??= await start(settings);
     tabs.add(this);
-    return { json: shared.opened.json };
+    return { json: shared.opened.json, session: shared.session.id };
   }
 
   async #leave(): Promise<Answer> {
@@ -116,7 +122,7 @@ class Tab {
     return { json: null };
   }
 
-  #post(message: ToPage, transfer: Transferable[] = []): void {
+  post(message: ToPage, transfer: Transferable[] = []): void {
     this.#port.postMessage(message, transfer);
   }
 }

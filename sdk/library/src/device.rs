@@ -185,7 +185,10 @@ impl Device {
             expired,
             blind,
             overruled,
-            ..
+            folded: _,
+            home: _,
+            resets: _,
+            version: _,
         } = self.device.status()?;
         Ok(Status {
             saved,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use driftwood::flow::ParseValueError;
+use driftwood::flow::{ParseValueError, Real};
 use driftwood::{Columns, Date, Key, Row, TallyOp, Timestamp, Undelivered, WriteId};
 
 use crate::error::{DriftwoodError, Result};
@@ -140,6 +140,11 @@ impl TryFrom<&Write> for driftwood::Operation {
 
     fn try_from(write: &Write) -> Result<Self> {
         let (name, key) = (write.variable.clone(), key(&write.key)?);
+        if !write.columns.is_empty() && !matches!(write.operation, Operation::InsertRow | Operation::UpdateRow) {
+            return Err(DriftwoodError::Invalid("only an insert or an update of a row takes columns".into()));
+        } else if !write.key.is_empty() && matches!(write.operation, Operation::InsertRow) {
+            return Err(DriftwoodError::Invalid("an insert of a row takes its key among the columns".into()));
+        }
         let operation = match write.operation {
             Operation::InsertRow => return Ok(Self::Insert(name, columns(&write.columns)?)),
             Operation::UpdateRow => return Ok(Self::Update(name, key, columns(&write.columns)?)),
@@ -179,7 +184,9 @@ impl TryFrom<&Value> for driftwood::Value {
             Value::Null => Self::Null,
             Value::Bool(value) => (*value).into(),
             Value::Integer(value) => (*value).into(),
-            Value::Real(value) => (*value).into(),
+            Value::Real(value) => {
+                Self::Real(Real::try_from(*value).map_err(|why| DriftwoodError::Invalid(why.into()))?)
+            }
             Value::Text(text) => text.as_str().into(),
             Value::Bytes(bytes) => bytes.as_slice().into(),
             Value::Date(days) => Date::try_from(*days).map_err(invalid)?.into(),

@@ -48,7 +48,7 @@ impl Device {
         let (handle, syncs_begun) = (signal.clone(), Arc::new(AtomicU64::new(0)));
         let begun = syncs_begun.clone();
         let thread = thread::spawn(move || {
-            let mut schedule = Schedule::new(interval, device.network().retry, rand::random());
+            let mut schedule = Schedule::new(interval, device.network().retry, driftwood_store::random() as u64);
             loop {
                 begun.fetch_add(1, Ordering::SeqCst);
                 let outcome = device.sync_until_stopped(&signal, &mut |_| {});

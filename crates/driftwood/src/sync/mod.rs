@@ -35,7 +35,7 @@ impl Network {
     pub(crate) fn new(config: &Config) -> Result<Self, Error> {
         let settings = Settings::new(config)?;
         // A forked child has its parent's generator, but neither its id nor its devices.
-        let seed = rand::random::<u64>() ^ u64::from(std::process::id());
+        let seed = driftwood_store::random() as u64;
         let memory =
             sync::Network::new(config.edges.clone(), config.retry, Platform::Native, seed)?;
         Ok(Self {

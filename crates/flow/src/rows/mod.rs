@@ -46,7 +46,8 @@ impl RelationId {
         Self(digest(&(self, "versions")) as u32)
     }
 
-    pub(crate) fn feed(self) -> Self {
+    /// The feed of the device table with this id, whether or not an application has it.
+    pub fn feed(self) -> Self {
         Self(digest(&(self, "feed")) as u32)
     }
 }

@@ -6,17 +6,16 @@
 use driftwood_flow::{Holder, Key, RelationId};
 use driftwood_lattice::Level;
 
+use super::local_entries::{self, LEVELS};
 use crate::{OpenError, Storage, storage::Space, stored};
 
-const PREFIX: &[u8] = b"local";
-
 pub(super) fn save(disk: &mut dyn Storage, tally: RelationId, key: &Key, level: Level) {
-    disk.put(&disk_key(tally, key), &stored::encode(&level));
+    local_entries::set(disk, &disk_key(tally, key), Some(&stored::encode(&level)));
 }
 
 /// Raises `holder` to every level on disk, and erases those of the days that it has closed.
 pub(super) fn restore(disk: &mut dyn Storage, holder: &mut Holder) -> Result<(), OpenError> {
-    let (prefix, mut records) = (Space::Device.key(&[PREFIX]), Vec::new());
+    let (prefix, mut records) = (Space::Device.key(&[LEVELS]), Vec::new());
     disk.scan(&prefix, &mut |name, level| {
         records.push(stored::decode(&name[prefix.len()..]).ok().zip(stored::decode(level).ok()));
     });
@@ -24,7 +23,7 @@ pub(super) fn restore(disk: &mut dyn Storage, holder: &mut Holder) -> Result<(),
         let ((tally, key), level): ((_, Key), _) =
             record.ok_or(OpenError::Damaged("local tally"))?;
         match holder.has_closed(tally, &key) {
-            true => disk.delete(&disk_key(tally, &key)),
+            true => local_entries::set(disk, &disk_key(tally, &key), None),
             false => holder.raise(tally, &key, level),
         }
     }
@@ -32,5 +31,5 @@ pub(super) fn restore(disk: &mut dyn Storage, holder: &mut Holder) -> Result<(),
 }
 
 fn disk_key(tally: RelationId, key: &Key) -> Vec<u8> {
-    Space::Device.key(&[PREFIX, &stored::encode(&(tally, key))])
+    Space::Device.key(&[LEVELS, &stored::encode(&(tally, key))])
 }

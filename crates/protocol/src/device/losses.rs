@@ -16,7 +16,7 @@ use driftwood_flow::RelationId;
 use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, carried, local_levels, own_levels::OwnLevel, rows::OwnRows};
+use super::{Device, carried, local_levels, own_levels::OwnLevel, rows::OwnRows, sharing::Missed};
 use crate::{
     Check, Epoch, OpenError, Storage, SyncReply,
     download::{Subscriptions, set_lengths},
@@ -128,6 +128,7 @@ impl Device {
 
     /// Changes no read yet.
     pub(super) fn begin_reset(&mut self, disk: &mut dyn Storage) {
+        self.note_missed(disk, Missed::Reset);
         self.losses.outdated = Some(self.subscribed().collect());
         self.losses.epoch = None;
         set_pending_check(disk, None);
@@ -156,6 +157,7 @@ impl Device {
         if replaced.is_empty() && !is_over {
             return Ok(());
         }
+        self.note_missed(disk, Missed::Reset);
         self.settle_rows(disk);
         let mut seen = self.subscriptions.shown_levels(disk);
         OwnLevel::scan(disk, &self.app, |place, own| {

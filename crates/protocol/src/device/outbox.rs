@@ -70,6 +70,14 @@ impl Outbox {
         Ok(())
     }
 
+    /// Counts updates that it will never have, and has them in doubt.
+    pub fn append_lost(&mut self, count: u64) {
+        self.close();
+        let after = self.saved;
+        self.saved += count;
+        self.add_doubts(after, vec![(after, self.saved)]);
+    }
+
     /// Makes the next write take a fresh writer.
     pub fn close(&mut self) {
         self.streams.iter_mut().for_each(|stream| stream.open = false);

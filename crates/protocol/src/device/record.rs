@@ -19,6 +19,8 @@ pub(super) struct DeviceRecord {
     pub outbox: Outbox,
     /// Rises with each new subscription, role, claims or discard, so that a sync that is under way notices.
     pub subscription_mark: u64,
+    /// Rises with each call that writes to a local table or tally, from any number.
+    pub local_writes: u64,
     unused: Unused,
     pub homing: Homing,
     pub last_sync_ms: Option<u64>,
@@ -27,7 +29,7 @@ pub(super) struct DeviceRecord {
 }
 
 /// Where earlier releases counted what was written between two syncs. It keeps the stored form.
-type Unused = (u64, [BTreeMap<RelationId, [u64; 2]>; 2]);
+type Unused = [BTreeMap<RelationId, [u64; 2]>; 2];
 
 impl DeviceRecord {
     pub fn new(app: &App, identity: &Identity) -> Self {
@@ -37,6 +39,7 @@ impl DeviceRecord {
             subject: identity.subject().into(),
             outbox: Outbox::default(),
             subscription_mark: 0,
+            local_writes: 0,
             unused: Unused::default(),
             homing: Homing::new(identity.home),
             last_sync_ms: None,
@@ -78,14 +81,14 @@ impl DeviceRecord {
     pub fn recover(disk: &mut dyn Storage, strays: &Strays, spare: &[u8]) -> bool {
         let keys = Self::keys();
         let progress =
-            |Self { outbox, .. }: &Self| (outbox.saved, outbox.in_doubt(), outbox.folded());
+            |it: &Self| (it.writes(), it.outbox.in_doubt(), it.outbox.folded());
         let copies = keys.iter().rev().filter_map(|key| Self::decode(&disk.get(key)?));
         let copy = copies.max_by_key(progress);
         let strays = keys.iter().filter_map(|key| strays.get(key)).flatten();
         let others = strays.map(Vec::as_slice).chain([spare]).filter_map(Self::decode);
         // A copy that fits its checksum may be on a page that has gone back.
         let is_ahead =
-            |it: &Self| copy.as_ref().is_none_or(|copy| it.outbox.saved > copy.outbox.saved);
+            |it: &Self| copy.as_ref().is_none_or(|copy| it.writes() > copy.writes());
         let stray = others.filter(is_ahead).max_by_key(progress);
         let is_stray = stray.is_some();
         if let Some(record) = stray.or(copy) {
@@ -94,12 +97,20 @@ impl DeviceRecord {
         is_stray
     }
 
-    /// Whether `other` is the record on disk, after more writes.
-    pub fn is_behind(disk: &mut dyn Storage, other: &[u8]) -> bool {
-        let stored = disk.get(&Self::keys()[0]).and_then(|it| Self::decode(&it));
-        stored.zip(Self::decode(other)).is_some_and(|(stored, other)| {
-            stored.subject == other.subject && stored.outbox.saved < other.outbox.saved
-        })
+    /// How much it has written: to the outbox, and locally.
+    pub fn writes(&self) -> (u64, u64) {
+        (self.outbox.saved, self.local_writes)
+    }
+
+    /// Whether `other` is the record on disk, after more writes. Or the disk has none, and `other` is of a
+    /// device that has written, or `has_subscribed`.
+    pub fn is_behind(disk: &mut dyn Storage, other: &[u8], has_subscribed: bool) -> bool {
+        let Some(other) = Self::decode(other) else { return false };
+        match disk.get(&Self::keys()[0]) {
+            Some(stored) => Self::decode(&stored)
+                .is_some_and(|it| it.subject == other.subject && it.writes() < other.writes()),
+            None => has_subscribed || other.writes() > (0, 0),
+        }
     }
 
     /// Has a sync that is under way plan its downloads and its checks again.

@@ -10,7 +10,7 @@ use super::{
     DeviceError, Stage, Status, WriteId, allowance,
     days::Clock,
     grants::{self, Grant},
-    local_levels,
+    local_entries, local_levels,
     losses::Losses,
     own_levels::OwnLevel,
     record::DeviceRecord,
@@ -106,6 +106,7 @@ impl Device {
         let stored = DeviceRecord::load(disk, &app, identity.subject())?;
         let mut subscriptions = Subscriptions::open(app.clone(), &identity.claims_in_role(), disk)?;
         let recalled = OwnLevel::restore(disk, &app, &mut subscriptions)?;
+        local_entries::open(disk, &app);
         local_levels::restore(disk, subscriptions.holder_mut())?;
         let rows = OwnRows::load(disk, subscriptions.holder_mut())?;
         subscriptions.holder_mut().step();
@@ -156,7 +157,7 @@ impl Device {
         Ok(device)
     }
 
-    /// Call it after opening if the disk may have gone back though it is vouched for, as a browser's may.
+    /// Call it after opening if the disk may have gone back though it is vouched for.
     ///
     /// Until the device writes, each sync asks how its writer stands, so that it takes a fresh one if
     /// another copy has written on. If it writes first, that write gets a random tag. Whatever is then
@@ -275,6 +276,8 @@ impl Device {
             }
         }
         if is_change {
+            let is_local = grants.keys().any(|&it| self.app[it].is_local());
+            self.record.local_writes = self.record.local_writes.wrapping_add(is_local.into());
             self.note_blind(disk, blind);
             self.keep_rows(disk, rows);
             levels.retain(|(tally, key), _| {

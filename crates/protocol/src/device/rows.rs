@@ -11,13 +11,13 @@ use std::collections::BTreeMap;
 use driftwood_flow::{Edit, Holder, Key, RelationId, Row, RowWrite, Value};
 use driftwood_lattice::{Lattice, RowState};
 
-use super::{Device, DeviceError, Stage, WriteId, grants::Grant};
+use super::{Device, DeviceError, Stage, WriteId, grants::Grant, local_entries};
 use crate::{OpenError, Storage, Update, storage::Space, stored};
 
 const UNREFLECTED: &[u8] = b"own rows";
 const OVERRULED: &[u8] = b"overruled rows";
 const BLIND: &[u8] = b"time of blind rows";
-const LOCAL: &[u8] = b"rows of local tables";
+const LOCAL: &[u8] = local_entries::ROWS;
 
 #[derive(Default)]
 pub(super) struct OwnRows {
@@ -93,9 +93,9 @@ pub(super) fn load_local(disk: &mut dyn Storage, holder: &mut Holder) -> Result<
 fn save_local(disk: &mut dyn Storage, holder: &mut Holder, mut row: RowWrite) {
     let name = Space::Device.key(&[LOCAL, &stored::encode(&(row.table, &row.key))]);
     if row.state.is_present() {
-        disk.put(&name, &encode(&row));
+        local_entries::set(disk, &name, Some(&encode(&row)));
     } else {
-        disk.delete(&name);
+        local_entries::set(disk, &name, None);
         row.state = RowState::default();
     }
     holder.set_own_row(row);
@@ -193,6 +193,9 @@ impl Device {
     pub(super) fn settle_rows(&mut self, disk: &mut dyn Storage) {
         let Self { rows, subscriptions, record, .. } = self;
         rows.unreflected.retain(|place @ (table, key), writes| {
+            if subscriptions.is_dormant(table.feed()) {
+                return true;
+            }
             let (app, holder) = (subscriptions.followed(), subscriptions.holder());
             let is_sent = subscriptions.holds(holder.app().feed_of(*table))
                 && app.sends_key(subscriptions.claims(), *table, key)

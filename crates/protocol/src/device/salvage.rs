@@ -16,7 +16,7 @@ use driftwood_flow::{App, RelationId};
 use driftwood_lattice::Lattice;
 
 use super::{
-    Device, Identity, carried, losses::Losses, own_levels::OwnLevel, record::DeviceRecord,
+    Device, Identity, carried, local_entries, losses::Losses, own_levels::OwnLevel, record::DeviceRecord,
     unreflected::UnreflectedLedgers,
 };
 use crate::{
@@ -38,8 +38,8 @@ pub type Strays = BTreeMap<Vec<u8>, Vec<Vec<u8>>>;
 pub struct Salvaged {
     /// All its entries. No witness may vouch for it.
     pub disk: MemoryStorage,
-    /// Whether the damage has cost updates that were not yet safe, or may have. Those that the record
-    /// knows of are in doubt.
+    /// Whether the damage has cost local rows or counts, or updates that were not yet safe, or may have.
+    /// The updates that the record knows of are in doubt.
     pub has_lost_writes: bool,
 }
 
@@ -48,7 +48,7 @@ pub struct Salvaged {
 pub struct Spare {
     /// What to give [`Device::salvage`].
     pub bytes: Bytes,
-    /// How many updates the device has saved, and what it holds. While those stay, an older spare
+    /// How much the device has written, and what it holds. While those stay, an older spare
     /// will do nearly as well. One that lacks a write cannot show that a log has lost that write.
     pub outline: (u64, Vec<RelationId>),
 }
@@ -58,12 +58,14 @@ impl Device {
     pub fn spare(&self) -> Spare {
         let held = Vec::from_iter(self.subscribed());
         let bytes = stored::encode(&(STORAGE_VERSION, &held, stored::encode(&self.record)));
-        Spare { bytes, outline: (self.record.outbox.saved, held) }
+        let (saved, local) = self.record.writes();
+        Spare { bytes, outline: (saved.wrapping_add(local), held) }
     }
 
-    /// Whether `spare` knows of writes that `disk` lacks, as when the one page that they changed has gone back.
+    /// Whether `spare` knows of writes that `disk` lacks, as when the one page that they changed has gone back,
+    /// or the database has been emptied.
     pub fn is_behind_spare(disk: &mut dyn Storage, spare: &[u8]) -> bool {
-        open_spare(spare).is_some_and(|(_, record)| DeviceRecord::is_behind(disk, &record))
+        open_spare(spare).is_some_and(|(held, record)| DeviceRecord::is_behind(disk, &record, !held.is_empty()))
     }
 
     /// Whether `strays` are from a device's folder.
@@ -85,6 +87,7 @@ impl Device {
         let mut held =
             BTreeSet::from_iter(disk.0.keys().filter_map(|key| Subscriptions::owner_of(key)));
         disk.0.retain(|_, value| !value.is_empty());
+        let has_lost_locals = local_entries::salvage(&mut disk, &app);
         let seen = Subscriptions::salvage_levels(&mut disk);
         disk.delete_prefix(&Space::Views.key(&[]));
         carried::erase(&mut disk);
@@ -94,9 +97,7 @@ impl Device {
         let (spare_held, spare_record) = spare.and_then(open_spare).unwrap_or_default();
         held.extend(spare_held);
         let may_be_old = DeviceRecord::recover(&mut disk, strays, &spare_record);
-        disk.scan(&subscription_key(&[]), &mut |key, _| {
-            held.extend(key.last_chunk().map(|&id| RelationId(u32::from_be_bytes(id))));
-        });
+        held.extend(noted_subscriptions(&mut disk));
         if may_be_old {
             held.extend(strays.keys().filter_map(|key| Subscriptions::owner_of(key)));
         }
@@ -105,7 +106,7 @@ impl Device {
         if may_be_old {
             record.outbox.catch_up(&mut disk, strays);
         }
-        let has_lost_writes = record.outbox.cut_at_damage(&mut disk, strays) || may_be_old;
+        let has_lost_writes = record.outbox.cut_at_damage(&mut disk, strays) || may_be_old || has_lost_locals;
         record.outdate_plans();
         record.save(&mut disk);
         Losses::note_salvage(&mut disk);
@@ -137,6 +138,14 @@ pub(super) fn note_subscription(disk: &mut dyn Storage, relation: RelationId, is
     let key = subscription_key(&relation.0.to_be_bytes());
     // An empty value would pass for a damaged one.
     if is_held { disk.put(&key, &[1]) } else { disk.delete(&key) }
+}
+
+pub(super) fn noted_subscriptions(disk: &mut dyn Storage) -> Vec<RelationId> {
+    let (prefix, mut noted) = (subscription_key(&[]), Vec::new());
+    disk.scan(&prefix, &mut |key, _| {
+        noted.extend(key[prefix.len()..].try_into().map(|id| RelationId(u32::from_be_bytes(id))));
+    });
+    noted
 }
 
 fn subscription_key(relation: &[u8]) -> Vec<u8> {

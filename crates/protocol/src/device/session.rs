@@ -659,6 +659,7 @@ impl Device {
                         && !session.is_edge_behind;
                     session.unchecked.iter().for_each(|keys| keys.save(disk));
                     self.losses.epoch = (is_whole && *epoch == reply.epoch).then_some(*epoch);
+                    self.note_missed(disk, super::sharing::Missed::Check);
                     session.checking = Checking::Held;
                 }
             }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use driftwood_device::sync::{Commit, Network, Platform, Retry, Schedule};
 use driftwood_device::{Call as Drafted, Token, only_device_role, read};
 use driftwood_flow::{App, Generator};
-use driftwood_protocol::device::{DeviceError, WriteId};
+use driftwood_protocol::device::WriteId;
 
 use super::disk::DiskError;
 use super::state::{Shared, State};
@@ -33,7 +33,7 @@ impl Device {
         // A cluster names its edges by HTTPS, which a page that uses plain HTTP has no certificate for.
         let has_tls = options.edges.iter().all(|url| !url.starts_with("http:"));
         let network = Network::new(options.edges, retry, Platform::Browser, host::random() as u64)?;
-        let shared = Shared::new(app.clone(), token, options.disk_bytes_max);
+        let shared = Shared::new(app.clone(), token, options.disk_bytes_max, options.arrival);
         let learns_edges = options.learns_edges.unwrap_or(has_tls);
         let mut turn = shared.turn().await?;
         turn.transact(Commit::WhenThereIsRoom, |_, disk| {
@@ -128,7 +128,9 @@ impl Device {
                 Ok(Answer::done())
             }
             Call::Status => Ok(Answer::status(state.core().await?.status())),
-            Call::SetToken(token) => self.set_token(state, &token).await.map(done),
+            Call::SetToken(token) => {
+ state.set_token(Token::parse(&token, self.role.as_deref())?).await.map(done)
+}
             Call::SetEdges(edges) => Ok(done(self.network.set_edges(edges)?)),
             Call::Today => {
                 let today = state.core().await?.date_at(host::unix_s()).ok_or(Error::NoSuchDate)?;
@@ -145,19 +147,6 @@ impl Device {
             Call::Close => Ok(Answer::done()),
             Call::Describe(_) | Call::Open(_) | Call::Sync => Err(Error::Closed),
         }
-    }
-
-    async fn set_token(&self, state: &mut State, token: &str) -> Result<(), Error> {
-        let token = Token::parse(token, self.role.as_deref())?;
-        let identified = state
-            .transact(Commit::WhenThereIsRoom, |core, disk| core.identify(disk, &token.identity));
-        identified.await.map_err(|error| match error {
-            Error::Device(DeviceError::Disk(error)) => Error::Open(error),
-            error => error,
-        })?;
-        self.shared.token.replace(token.text.clone());
-        state.token = token;
-        Ok(())
     }
 }
 

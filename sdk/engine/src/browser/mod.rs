@@ -13,6 +13,7 @@ use std::rc::Rc;
 
 use self::device::Device;
 use self::disk::DiskError;
+pub(crate) use self::state::Arrival;
 use crate::answer::Answer;
 use crate::call::{Call, compile};
 

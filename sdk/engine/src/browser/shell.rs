@@ -13,11 +13,8 @@ use serde_json::{Value as Json, json};
 
 use super::device::Device;
 use super::disk::DiskError;
-use super::state::Turn;
+use super::state::{LATEST_SYNC_KEY, Turn};
 use super::{Error, host};
-
-/// Where the name of the last sync to begin is stored. It is beyond the protocol's keys.
-const LATEST_SYNC_KEY: &[u8] = b"\xffsync";
 
 /// It lasts for one sync.
 struct Shell<'a> {
@@ -61,7 +58,7 @@ pub async fn sync(device: &Device) -> Result<SyncReport, Error> {
         named.await?;
         drop(turn);
         match sync::sync(&device.network, &shell).await {
-            Err(Error::Store(DiskError::Overtaken)) if host::now() - began < retry.patience => {
+            Err(Error::Store(DiskError::Overtaken | DiskError::Blocked)) if host::now() - began < retry.patience => {
                 sleep(backoff.next_wait(&mut SmallRng::seed_from_u64(host::random() as u64))).await;
             }
             outcome => return outcome,

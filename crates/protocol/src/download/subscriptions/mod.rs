@@ -11,6 +11,7 @@ mod names;
 mod past_bounds;
 pub(crate) mod recall;
 pub(crate) mod set_lengths;
+mod sharing;
 mod slice;
 mod snapshot;
 mod source;
@@ -51,6 +52,8 @@ const SCRUB: &[u8] = &[20];
 pub struct Subscriptions {
     holder: Holder,
     each: BTreeMap<RelationId, Subscription>,
+    /// What the disk holds for other applications, and this one lacks.
+    dormant: Vec<RelationId>,
     /// The cluster's, once an edge has told it.
     version: Option<Version>,
     /// Those of the device's token.
@@ -78,7 +81,8 @@ pub enum Progress {
 impl Subscriptions {
     /// Reads every subscription from `disk`, with any download that was under way.
     ///
-    /// Each reads in the columns that `app` gives it. One that `app` lacks is erased.
+    /// Each reads in the columns that `app` gives it. One that `app` lacks is erased, unless the disk is
+    /// [shared](Self::set_shared).
     pub fn open(app: Arc<App>, claims: &Claims, disk: &mut dyn Storage) -> Result<Self, OpenError> {
         let version = disk.get(&Space::Views.key(&[VERSION])).map(|record| stored::decode(&record));
         let version: Option<Version> =
@@ -87,10 +91,14 @@ impl Subscriptions {
         holder.set_claims(claims);
         holder.set_calendar(days::load(disk)?);
         let followed = version.as_ref().map_or(&app, |version| &version.app);
-        let mut dropped = Vec::new();
+        let (mut dropped, mut dormant) = (Vec::new(), Vec::new());
         for (archive, download_state) in Archive::list(disk)? {
             let relation = archive.relation();
             if app.get(relation).is_none() {
+                if Self::is_shared(disk) {
+                    dormant.push(relation);
+                    continue;
+                }
                 dropped.extend(Subscription::stored_levels(disk, archive, download_state));
                 Archive::new(relation).erase(disk);
                 continue;
@@ -108,6 +116,7 @@ impl Subscriptions {
             recalled: has_past.then(Recalled::default),
             holder,
             each,
+            dormant,
             version,
             claims: claims.clone(),
             erased: Levels::new(),
