@@ -64,6 +64,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 
 **In a game**
 - [sdks](sdks.md): events are fetched, never called back; and the library's size
+- [the-browsers-store](the-browsers-store.md): checksums, pages, a writer that a copied profile does not share, and tabs of two versions
 - [javascript](javascript.md): one sync loop without IO, tabs that share a device, and the size of the module
 
 **Speed**

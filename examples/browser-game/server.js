@@ -35,6 +35,8 @@ const run = (...words) => execFileSync(driftwood, words, { encoding: "utf8", env
 
 const campaigns = ADS.map((text, index) => ({ id: index + 1, contract: 1, cap: CAP, payload: btoa(text) }));
 for (const [table, rows] of Object.entries({ contracts: [{ id: 1, active: true }], campaigns })) {
+  // An operator may have changed the rows since the last start.
+  if (run("read", table, "--all", "--json").trim() !== "") continue;
   const file = join(folder, `${table}.jsonl`);
   writeFileSync(file, rows.map((row) => JSON.stringify(row)).join("\n"));
   run("import", table, file);

@@ -38,6 +38,15 @@ for (let body = "{}"; ; ) {
 }
 </script>"""
 
+# Begins a script that uses the store of a closed device: `store(name)` and `done(request)`.
+STORE = """const done = (it) => new Promise((ok, fail) => ((it.onsuccess = () => ok(it.result)), (it.onerror = () => fail(it.error))));
+const opening = indexedDB.open("driftwood device", 1);
+opening.onupgradeneeded = () => ["entries", "meta"].forEach((it) => opening.result.createObjectStore(it));
+const transaction = (await done(opening)).transaction(["entries", "meta"], "readwrite", { durability: "strict" });
+const store = (name) => transaction.objectStore(name);
+transaction.db.close();
+"""
+
 FIREFOX = {
     "network.dns.disabled": True,
     "network.proxy.type": 0,

@@ -315,6 +315,8 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`retire`, `replace` and a rollback dropped a webhook's waiting events](webhook-queues-were-not-counted-as-data.md)
 - [Webhooks stopped at midnight without a majority](webhooks-stopped-at-midnight-without-a-majority.md)
 - [What a phone keeps through lost files, copies, damage and roll-backs](what-a-phone-keeps.md)
+- [Devices in browsers](devices-in-browsers.md)
+- [Values that were changed, and damage that was not told](values-and-damage-in-silence.md)
 - [Phones that go back: restores, images, damage and refusals](phones-that-go-back.md)
 - [A phone forgets a refusal, and an erased slice's counts](what-a-phone-forgets.md)
 - [One `why` could use up an edge's memory](why-memory.md)

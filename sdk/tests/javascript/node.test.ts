@@ -47,6 +47,26 @@ test("what would not arrive exactly is refused, and nothing of its write is save
     phone.rows("ads", { limit: -1 }),
     phone.rows("ads", { limit: NaN }),
     phone.setEdges(["http://127.0.0.1:1"]),
+    phone.insertRow("notes", { id: 1, note: "🎮".slice(1) }),
+    // @ts-expect-error: it is called `number`
+    phone.write([{ operation: "add", variable: "impressions", key: [1], amount: 3 }]),
+    // @ts-expect-error: an insert takes no number
+    phone.write([{ operation: "insert", variable: "online", key: [1], number: 3 }]),
+    // @ts-expect-error: the key is among the columns
+    phone.write([{ operation: "insertRow", variable: "notes", key: [1], columns: { id: 2 } }]),
+    // @ts-expect-error: this is no write
+    phone.write([null]),
+    // @ts-expect-error: these are no writes
+    phone.write(null),
+    // @ts-expect-error: this is no row
+    phone.insertRow("notes", new Map([["id", 1]])),
+    // @ts-expect-error: no such field
+    phone.rows("ads", { limits: 1 }),
+    // @ts-expect-error: no such field
+    phone.waitFor("SELECT id FROM ads", [], { timeout: 1 }),
+    // @ts-expect-error: no such option
+    Device.open({ ...options("a"), syncInterval: 1 }),
+    Device.open({ ...options("a"), diskBytesMax: NaN }),
     // @ts-expect-error: a key's type
     phone.add("impressions", ["1"]),
     // @ts-expect-error: a key is an array

@@ -119,7 +119,11 @@ impl Device {
             note_subscription(&mut disk, relation, true);
         }
         // A number that was damaged is at least what is still on its way.
-        for ((tally, key), level) in device.unsafe_totals(&mut disk)? {
+        let mut totals = device.unsafe_totals(&mut disk)?;
+        // What an earlier application does not know may be a later one's rows, which have no number.
+        let apps = [&device.app, device.subscriptions.followed()];
+        totals.retain(|(id, _), _| apps.iter().any(|app| app.get(*id).is_some_and(|it| it.tally_kind().is_some())));
+        for ((tally, key), level) in totals {
             let level = level.joined(&device.level(&mut disk, tally, &key));
             OwnLevel::new(level).save(&mut disk, tally, &key);
         }
