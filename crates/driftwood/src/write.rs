@@ -1,4 +1,4 @@
-//! Writing. Cost: one small commit and two fsyncs for each call, however many writes it holds.
+//! Writing. Cost: one small commit and three fsyncs for each call, however many writes it holds.
 
 use std::time::SystemTime;
 

@@ -2,10 +2,9 @@
 
 import os
 from datetime import date
-from types import SimpleNamespace
 
 from . import driftwood_sdk as native
-from .events import Change, Stream, Sync
+from .events import Change, Changes, Outcomes, Stream, Sync
 from .values import Columns, from_pickled, from_rows, from_value, to_columns, to_key, to_value
 
 
@@ -154,10 +153,11 @@ class Device:
 
     def changes(self, name):
         """A Stream of each Change of a variable or view. The first is a reset."""
-        return Stream(
-            SimpleNamespace(poll=self._native.listen(name).poll_pickled),
+        source = Changes(
+            lambda: self._native.listen(name),
             lambda it: Change(it.is_reset, from_pickled(it.removed), from_pickled(it.added)),
         )
+        return Stream(source, lambda change: change)
 
     def sync(self):
         """Asks for a Sync that covers every earlier write, and returns at once."""
@@ -166,7 +166,7 @@ class Device:
     def syncs(self):
         """A Stream of how each sync ends from now on: a SyncReport or a DriftwoodError."""
         return Stream(
-            self._native.watch_syncs(),
+            Outcomes(self._native.watch_syncs()),
             lambda report: report,
             lambda error: not isinstance(error, native.DriftwoodError.Closed),
         )

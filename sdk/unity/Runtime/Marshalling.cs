@@ -11,6 +11,8 @@ namespace Driftwood
     {
         const long TicksPerMicrosecond = 10;
         static readonly DateTime Epoch = new DateTime(1970, 1, 1);
+        /// <summary>Throws an ArgumentException at half of a character, where Encoding.UTF8 would put another.</summary>
+        static readonly Encoding Utf8 = new UTF8Encoding(false, true);
 
         readonly List<GCHandle> pins = new List<GCHandle>();
 
@@ -20,7 +22,7 @@ namespace Driftwood
             return pins[pins.Count - 1].AddrOfPinnedObject();
         }
 
-        internal IntPtr Pin(string text) => text == null ? IntPtr.Zero : Pin(Encoding.UTF8.GetBytes(text + "\0"));
+        internal IntPtr Pin(string text) => text == null ? IntPtr.Zero : Pin(Utf8.GetBytes(text + "\0"));
 
         internal IntPtr PinTexts(string[] texts) => Pin(Array.ConvertAll(texts, text => Pin(text)));
 
@@ -84,12 +86,12 @@ namespace Driftwood
             if (value is bool) return new Native.Value { Type = Native.Type.Bool, Integer = (bool)value ? 1 : 0 };
             if (value is int || value is long) return new Native.Value { Type = Native.Type.Integer, Integer = Convert.ToInt64(value) };
             if (value is double) return new Native.Value { Type = Native.Type.Real, Real = (double)value };
-            if (value is string) return PinBytes(Native.Type.Text, Encoding.UTF8.GetBytes((string)value));
+            if (value is string) return PinBytes(Native.Type.Text, Utf8.GetBytes((string)value));
             if (value is byte[]) return PinBytes(Native.Type.Bytes, (byte[])value);
             if (value is DateTime) return new Native.Value { Type = Native.Type.Date, Integer = Days((DateTime)value) };
             if (value is DateTimeOffset) return new Native.Value { Type = Native.Type.Timestamp, Integer = Microseconds((DateTimeOffset)value) };
             if (value is decimal || value is LongNumeric)
-                return PinBytes(Native.Type.Numeric, Encoding.UTF8.GetBytes(Convert.ToString(value, CultureInfo.InvariantCulture)));
+                return PinBytes(Native.Type.Numeric, Utf8.GetBytes(Convert.ToString(value, CultureInfo.InvariantCulture)));
             if (value is Guid) return PinBytes(Native.Type.Uuid, SwapGuidOrder(((Guid)value).ToByteArray()));
             throw new ArgumentException($"A {value.GetType()} cannot be the value of a column.");
         }

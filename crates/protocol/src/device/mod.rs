@@ -20,6 +20,7 @@ mod expired;
 mod gaps;
 mod grants;
 mod homing;
+mod local_declarations;
 mod local_entries;
 mod local_levels;
 mod losses;

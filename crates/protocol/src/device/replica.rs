@@ -10,7 +10,7 @@ use super::{
     DeviceError, Stage, Status, WriteId, allowance,
     days::Clock,
     grants::{self, Grant},
-    local_entries, local_levels,
+    local_declarations, local_entries, local_levels,
     losses::Losses,
     own_levels::OwnLevel,
     record::DeviceRecord,
@@ -104,6 +104,7 @@ impl Device {
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let stored = DeviceRecord::load(disk, &app, identity.subject())?;
+        local_declarations::check(disk, &app)?;
         let mut subscriptions = Subscriptions::open(app.clone(), &identity.claims_in_role(), disk)?;
         let recalled = OwnLevel::restore(disk, &app, &mut subscriptions)?;
         local_entries::open(disk, &app);

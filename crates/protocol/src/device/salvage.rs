@@ -16,8 +16,8 @@ use driftwood_flow::{App, RelationId};
 use driftwood_lattice::Lattice;
 
 use super::{
-    Device, Identity, carried, local_entries, losses::Losses, own_levels::OwnLevel, record::DeviceRecord,
-    unreflected::UnreflectedLedgers,
+    Device, Identity, carried, local_entries, losses::Losses, own_levels::OwnLevel,
+    record::DeviceRecord, unreflected::UnreflectedLedgers,
 };
 use crate::{
     MemoryStorage, OpenError, STORAGE_VERSION, Start, Storage,
@@ -65,7 +65,8 @@ impl Device {
     /// Whether `spare` knows of writes that `disk` lacks, as when the one page that they changed has gone back,
     /// or the database has been emptied.
     pub fn is_behind_spare(disk: &mut dyn Storage, spare: &[u8]) -> bool {
-        open_spare(spare).is_some_and(|(held, record)| DeviceRecord::is_behind(disk, &record, !held.is_empty()))
+        open_spare(spare)
+            .is_some_and(|(held, record)| DeviceRecord::is_behind(disk, &record, !held.is_empty()))
     }
 
     /// Whether `strays` are from a device's folder.
@@ -106,7 +107,8 @@ impl Device {
         if may_be_old {
             record.outbox.catch_up(&mut disk, strays);
         }
-        let has_lost_writes = record.outbox.cut_at_damage(&mut disk, strays) || may_be_old || has_lost_locals;
+        let has_lost_writes =
+            record.outbox.cut_at_damage(&mut disk, strays) || may_be_old || has_lost_locals;
         record.outdate_plans();
         record.save(&mut disk);
         Losses::note_salvage(&mut disk);
@@ -122,7 +124,9 @@ impl Device {
         let mut totals = device.unsafe_totals(&mut disk)?;
         // What an earlier application does not know may be a later one's rows, which have no number.
         let apps = [&device.app, device.subscriptions.followed()];
-        totals.retain(|(id, _), _| apps.iter().any(|app| app.get(*id).is_some_and(|it| it.tally_kind().is_some())));
+        totals.retain(|(id, _), _| {
+            apps.iter().any(|app| app.get(*id).is_some_and(|it| it.tally_kind().is_some()))
+        });
         for ((tally, key), level) in totals {
             let level = level.joined(&device.level(&mut disk, tally, &key));
             OwnLevel::new(level).save(&mut disk, tally, &key);

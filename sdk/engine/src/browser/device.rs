@@ -129,8 +129,8 @@ impl Device {
             }
             Call::Status => Ok(Answer::status(state.core().await?.status())),
             Call::SetToken(token) => {
- state.set_token(Token::parse(&token, self.role.as_deref())?).await.map(done)
-}
+                state.set_token(Token::parse(&token, self.role.as_deref())?).await.map(done)
+            }
             Call::SetEdges(edges) => Ok(done(self.network.set_edges(edges)?)),
             Call::Today => {
                 let today = state.core().await?.date_at(host::unix_s()).ok_or(Error::NoSuchDate)?;

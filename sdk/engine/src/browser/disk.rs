@@ -109,7 +109,9 @@ impl Disk {
         let is_checked = head["sum"].is_string() || disk.bare.len() < disk.entries.0.len();
         let least = if head["sum"].is_string() { CHECKED_VERSION } else { 0 };
         let is_old = !is_checked && !disk.bare.is_empty();
-        disk.version = version.unwrap_or(if is_old { CHECKED_VERSION - 1 } else { STORAGE_VERSION }).max(least);
+        disk.version = version
+            .unwrap_or(if is_old { CHECKED_VERSION - 1 } else { STORAGE_VERSION })
+            .max(least);
         disk.is_damaged |= match version {
             Some(_) => is_checked && head["sum"] != disk.sum.to_string(),
             None => !disk.entries.0.is_empty(),
@@ -128,7 +130,8 @@ impl Disk {
     /// Has the next commit leave only `entries`, of the present version.
     pub fn replace(&mut self, entries: MemoryStorage) {
         let summands = entries.0.iter().map(|(key, value)| checksum::summand(key, value));
-        let (sum, held) = (summands.fold(0, u64::wrapping_add), entries.0.keys().cloned().collect());
+        let (sum, held) =
+            (summands.fold(0, u64::wrapping_add), entries.0.keys().cloned().collect());
         let (version, is_replaced) = (STORAGE_VERSION, true);
         *self = Self { entries, version, sum, held, is_replaced, ..Self::default() };
     }
@@ -213,7 +216,8 @@ impl Disk {
 
     /// Returns the value before.
     fn set(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) -> Option<Vec<u8>> {
-        let summand = |value: &Option<Vec<u8>>| value.as_ref().map_or(0, |it| checksum::summand(&key, it));
+        let summand =
+            |value: &Option<Vec<u8>>| value.as_ref().map_or(0, |it| checksum::summand(&key, it));
         let before = self.entries.0.remove(&key);
         self.sum = self.sum.wrapping_sub(summand(&before)).wrapping_add(summand(&value));
         self.entries.0.extend(value.map(|value| (key, value)));

@@ -58,7 +58,9 @@ pub async fn sync(device: &Device) -> Result<SyncReport, Error> {
         named.await?;
         drop(turn);
         match sync::sync(&device.network, &shell).await {
-            Err(Error::Store(DiskError::Overtaken | DiskError::Blocked)) if host::now() - began < retry.patience => {
+            Err(Error::Store(DiskError::Overtaken | DiskError::Blocked))
+                if host::now() - began < retry.patience =>
+            {
                 sleep(backoff.next_wait(&mut SmallRng::seed_from_u64(host::random() as u64))).await;
             }
             outcome => return outcome,

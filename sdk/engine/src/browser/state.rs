@@ -215,7 +215,10 @@ impl State {
             Some(core) => core,
             None => self.load_or_salvage().await?,
         };
-        core.set_uptime(Some(Uptime { boot: self.boot, seconds: host::now().as_secs().cast_signed() }));
+        core.set_uptime(Some(Uptime {
+            boot: self.boot,
+            seconds: host::now().as_secs().cast_signed(),
+        }));
         let now = host::unix_s();
         if core.uses_days() && core.is_other_day(now) {
             core.set_time(&mut self.disk, now);
@@ -277,7 +280,8 @@ impl State {
 
     /// Unless it is another subject's, as after a sign-out: that one's device is not this page's to use.
     fn stored_token(&self) -> Option<Token> {
-        let (text, role): (String, String) = serde_json::from_slice(self.stored(TOKEN_KEY)?).ok()?;
+        let (text, role): (String, String) =
+            serde_json::from_slice(self.stored(TOKEN_KEY)?).ok()?;
         let token = Token::parse::<DiskError>(&text, Some(&role)).ok()?;
         (token.identity.subject() == self.token.identity.subject()).then_some(token)
     }
