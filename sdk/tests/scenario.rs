@@ -125,7 +125,9 @@ impl<'a> Story<'a> {
         game.order(&renew);
         game.order(&format!("edge {}", self.cluster.url(2)));
         assert_eq!(game.sync(), "done");
-        assert_eq!(game.ask("status"), format!("{0} {0} 1", self.saved));
+        // Two launches have written, and nothing vouches for a browser's store across a launch.
+        let writers = if self.programs.is_page { 2 } else { 1 };
+        assert_eq!(game.ask("status"), format!("{0} {0} {writers}", self.saved));
         self.check_edges();
         self.check_list(&mut game);
     }
