@@ -113,7 +113,7 @@ impl Disk {
             .unwrap_or(if is_old { CHECKED_VERSION - 1 } else { STORAGE_VERSION })
             .max(least);
         disk.is_damaged |= match version {
-            Some(_) => is_checked && head["sum"] != disk.sum.to_string(),
+            Some(_) => is_checked && head["sum"].as_str() != Some(&disk.sum.to_string()),
             None => !disk.entries.0.is_empty(),
         };
         Ok(disk)
