@@ -1,6 +1,7 @@
 //! What is derived: convergent, incremental dataflow.
 
 mod app;
+mod budget;
 mod calendar;
 mod claims;
 mod compound;
@@ -29,6 +30,7 @@ pub use app::{
     App, AppError, ByRelation, Column, Concurrent, Definition, Draft, Export, Grant, Limits, Merge,
     Policy, Relation, RelationId, Right, WriteCheck,
 };
+pub use budget::{Budget, Spent};
 pub use calendar::{Calendar, Retention};
 pub use claims::Claims;
 pub use compound::{Compound, Part, PartKind};
@@ -39,7 +41,7 @@ pub use inputs::{Author, Catalog, Edit, EditError, PageStart};
 pub use joins::{JoinCheck, JoinName, LargeJoin};
 pub use plan::{Aggregate, Outline, OutlineNode, Plan, SortKey, TooLarge};
 pub use query::{Gathered, Query, QueryError};
-pub use read::{Bookmark, Changes, Rows, Step};
+pub use read::{Bookmark, Changes, Rows, Snapshot, Step};
 pub use replica::Replica;
 pub use rows::{Generated, Generator, RowWrite};
 pub use slice::{Born, Member, SliceDelta, SliceName, SliceWatch, Slices};

@@ -340,6 +340,11 @@ impl Row {
         Self(ThinArc::from_header_and_iter((), values.into_iter()))
     }
 
+    /// Whether another `Row` has the same allocation.
+    pub(crate) fn is_shared(&self) -> bool {
+        !self.0.with_arc(|it| it.is_unique())
+    }
+
     /// The values of `left`, followed by those of `right`.
     pub(crate) fn concat(left: &[Value], right: &[Value]) -> Self {
         let value = |place: usize| left.get(place).unwrap_or_else(|| &right[place - left.len()]);

@@ -14,7 +14,7 @@ use foldhash::{HashMap, HashMapExt};
 use positions::Positions;
 use serde::Serialize;
 
-use crate::{Cell, Mark, Refusal, Update, WireError, cell::CellList, stored, wire};
+use crate::{Cell, Mark, Refusal, Update, WireError, cell::{CellList, Keys}, stored, wire};
 
 /// A run of updates, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -43,6 +43,9 @@ impl Updates {
     pub const COUNT_MAX: usize = 50_000;
     /// The most bytes in one encoded batch.
     pub const BYTES_MAX: usize = 1 << 20;
+    /// The most that a client's batch may [come to](Self::unpacked_bytes). That is more than the most
+    /// updates, each of a tally's longest key.
+    pub(crate) const UNPACKED_BYTES_MAX: usize = 64 << 20;
 
     /// As many of the first `updates` as fit in one batch: see [`Self::len`]. Each is a write of its own.
     pub fn pack<'a>(updates: impl IntoIterator<Item = &'a Update>) -> Self {
@@ -131,12 +134,38 @@ impl Updates {
         updates
     }
 
+    /// The bytes of its keys and row writes, each counted as often as an update names it. One bit can
+    /// name 96 KB, so this and not the length bounds any work that is done for each update.
+    pub(crate) fn unpacked_bytes(&self) -> usize {
+        if self.cells().groups().iter().all(|group| matches!(group.keys, Keys::Ints(_))) {
+            return self.len() * size_of::<i64>();
+        }
+        let sizes = Vec::from_iter(self.cells().iter().map(|cell| wire::size(&cell.key)));
+        let mut bytes = 0_usize;
+        self.each(0..self.len(), |cell, _| bytes = bytes.saturating_add(sizes[cell]));
+        bytes
+    }
+
+    /// Each cell that an update names, once, with its greatest amount.
+    pub(crate) fn greatest(&self) -> impl Iterator<Item = Update> {
+        let mut amounts = vec![None; self.cells().len()];
+        self.each(0..self.len(), |cell, amount| amounts[cell] = amounts[cell].max(Some(amount)));
+        let cells = self.cells().iter().zip(amounts);
+        cells.filter_map(|(cell, amount)| Some(Update { cell, amount: amount? }))
+    }
+
     /// Its writes to the rows of device tables, each once. A cell that no update names is no write.
     pub fn row_writes(&self, app: &App) -> Vec<RowWrite> {
+        self.row_writes_in(app, std::slice::from_ref(&(0..self.len())))
+    }
+
+    /// The same of the updates in some `ranges`, which must be in order.
+    pub(crate) fn row_writes_in(&self, app: &App, ranges: &[Range<usize>]) -> Vec<RowWrite> {
         let is_written = |(cell, ones): &(Cell, &u16)| {
             **ones > 0 && app.get(cell.tally).is_some_and(|it| it.is_device_table())
         };
-        let cells = self.cells().iter().zip(&self.ones).filter(is_written);
+        let (ones, _) = self.tally(ranges);
+        let cells = self.cells().iter().zip(&*ones).filter(is_written);
         cells.filter_map(|(cell, _)| RowWrite::decode(cell.tally, &cell.key)).collect()
     }
 
@@ -416,6 +445,21 @@ mod tests {
             let run = Updates::pack(&Vec::from_iter(written));
             assert_eq!(Updates::decode(&run.encode()), Ok(run));
         }
+    }
+
+    #[test]
+    fn a_row_that_is_named_many_times_is_weighed_each_time_and_decoded_once() {
+        let sql = "CREATE TABLE t (id BIGINT PRIMARY KEY) WITH (writers = 'devices')";
+        let app = App::from_sql(sql).unwrap();
+        let table = app.find("t").unwrap();
+        let writes = [1, 2].map(|id| RowWrite { table, key: id.into(), state: Default::default() });
+        let [first, second] = writes.each_ref().map(Update::of_row);
+        let bytes = wire::size(&first.cell.key);
+        let run = Updates::pack(&[vec![first.clone(); 99], vec![second.clone()]].concat());
+        assert_eq!(run.unpacked_bytes(), 100 * bytes);
+        assert_eq!(Vec::from_iter(run.greatest()), [first, second]);
+        assert_eq!(run.row_writes_in(&app, &[0..5, 7..99]), writes[..1]);
+        assert_eq!(run.row_writes_in(&app, &[0..5, 99..100]), writes);
     }
 
     #[test]

@@ -24,7 +24,7 @@ use axum::{
         sse::{Event, KeepAlive, Sse},
     },
 };
-use driftwood_flow::{App, Key, RelationId, Row, Value};
+use driftwood_flow::{self as flow, App, Key, RelationId, Row, Snapshot};
 use driftwood_protocol::{Caller, ReadToken, Refusal};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use super::{Service, Shared, auth, body, reply, single_flight::SingleFlight};
 use crate::{
     api::{Change, ErrorBody, ErrorCode, row_to_json, split_event_id},
-    budget::{Budget, Share},
+    budget::{Budget, Charges, Share},
     driver::{Committed, Cursor, Feed, Step, weight_bytes},
     failure::Failure,
     readers::SMALL_REPLY_BYTES,
@@ -40,8 +40,10 @@ use crate::{
 };
 
 const SNAPSHOT_ROWS_MAX: u64 = 500_000;
-/// What a snapshot is charged for a row. Most rows are shared with the core, and cost less.
+/// What a snapshot is charged for a row before it is taken. Most are shared with the core, and cost less.
 const SNAPSHOT_ROW_BYTES: usize = 64;
+/// Deleted keys take steps too, and rows that lack a later column are copied.
+const SNAPSHOT_BUDGET: flow::Budget = flow::Budget::new(50_000_000, 256_000_000);
 /// An event of a snapshot ends at so many rows, or with the row that takes it to so many bytes.
 const ROWS_PER_EVENT: usize = 500;
 const EVENT_BYTES: usize = 64 << 10;
@@ -78,7 +80,7 @@ struct Subject {
 /// What a stream sends next, charged until it is sent.
 enum Progress {
     Steps(Vec<Arc<Step>>, Share),
-    Snapshot { rows: Vec<Row>, is_late: bool, share: Share },
+    Snapshot { rows: Box<Snapshot>, is_late: bool, share: Share },
 }
 
 /// The data of an event, and whether its rows may be over five seconds old.
@@ -157,7 +159,13 @@ pub(super) async fn changes(
         .take_until(refusal);
     // Or nginx would hold events back until its buffer is full.
     let unbuffered = [("x-accel-buffering", "no")];
-    let events = Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::new());
+    // A stream keeps its request's place among those of its subject until it ends.
+    let charges = Charges::current();
+    let events = events.map(move |event| {
+        let _kept = &charges;
+        Ok::<_, Infallible>(event)
+    });
+    let events = Sse::new(events).keep_alive(KeepAlive::new());
     Ok((unbuffered, events.into_response().map(reply::paced)))
 }
 
@@ -256,19 +264,19 @@ fn look(
         return Ok(share.map(|share| found(Progress::Steps(steps, share), committed)));
     }
     let rows = committed.replica().read_for(&subject.caller.claims, relation);
+    let too_large = || {
+        let message =
+            format!("a snapshot may have {SNAPSHOT_ROWS_MAX} rows, and copy 256 MB; read this in pages");
+        Failure::new(ErrorCode::TooLarge, message)
+    };
     if rows.len() > SNAPSHOT_ROWS_MAX {
-        let message = format!("a snapshot may have {SNAPSHOT_ROWS_MAX} rows; read this in pages");
-        return Err(Failure::new(ErrorCode::TooLarge, message));
+        return Err(too_large());
     }
-    // A product's rows are built for each reader.
-    let built_columns = if rows.is_product() { app[relation].columns.len() } else { 0 };
-    let row_bytes = SNAPSHOT_ROW_BYTES + built_columns * size_of::<Value>();
-    let Some(mut share) = charge(rows.len() as usize * row_bytes) else { return Ok(None) };
-    let rows = Vec::from_iter(rows.iter());
-    // An event is small, but for its last row.
-    let widest_bytes = rows.iter().map(|row| weight_bytes(row)).max().unwrap_or(0);
-    let Some(widest) = charge(widest_bytes) else { return Ok(None) };
-    share.merge(widest);
+    let Some(least) = charge(rows.len() as usize * SNAPSHOT_ROW_BYTES) else { return Ok(None) };
+    let rows = Box::new(rows.snapshot(&[], &mut { SNAPSHOT_BUDGET }).map_err(|_| too_large())?);
+    let bytes = least.num_permits().max(rows.bytes() as usize);
+    drop(least);
+    let Some(share) = charge(bytes) else { return Ok(None) };
     Ok(Some(found(Progress::Snapshot { rows, is_late, share }, committed)))
 }
 
@@ -298,7 +306,7 @@ fn events(service: &Service, relation: RelationId, next: Result<Look, Failure>) 
             let nothing = serde_json::Map::new();
             // Its id is no cursor, so a client that resumes in mid-snapshot gets another reset.
             let reset = event("reset", &nothing).id(id(&"none"));
-            let mut rows = rows.into_iter();
+            let mut rows = rows.into_rows();
             let parts = std::iter::from_fn(move || {
                 let _charged = &share;
                 let (mut part, mut bytes) = (Vec::new(), 0);

@@ -1,4 +1,4 @@
-//! One-off queries. The core's thread only copies the rows that one reads; another compiles and answers it.
+//! One-off queries. The core's thread only takes a snapshot of the rows that one reads; another compiles and answers it.
 //!
 //! Invariant: an edge works on one query at a time, and then rests for as long. So queries take at
 //! most half of a core, and the memory of one.

@@ -33,6 +33,8 @@ const SCOPES_MAX: usize = 64;
 const PAGE_BYTES: usize = 4 << 20;
 /// And once a search has passed over this many rows, which takes a few milliseconds.
 const PASSED_OVER_MAX: usize = 20_000;
+/// Or over rows that weigh this much.
+const PASSED_OVER_BYTES_MAX: usize = 16 << 20;
 
 /// Which rows to pick.
 pub(super) struct Selection {
@@ -299,11 +301,13 @@ impl Selection {
             ),
         };
         let (mut rows, mut weight, mut next) = (Vec::<Row>::new(), 0, None);
-        let mut last = None::<Row>;
+        let (mut last, mut passed_bytes) = (None::<Row>, 0);
         for (seen, row) in candidates.enumerate() {
             let is_full = rows.len() >= *limit || weight >= PAGE_BYTES;
+            let is_long =
+                seen - rows.len() >= PASSED_OVER_MAX || passed_bytes >= PASSED_OVER_BYTES_MAX;
             if let Some(place) = last.as_ref().map(|last| &last[..place_len])
-                && (is_full || seen - rows.len() >= PASSED_OVER_MAX)
+                && (is_full || is_long)
                 && !row.starts_with(place)
             {
                 next = Some(all.bookmark(place, prefix.len()));
@@ -312,6 +316,8 @@ impl Selection {
             if search.matches(&row) {
                 weight += weight_bytes(&row);
                 rows.push(row.clone());
+            } else {
+                passed_bytes += weight_bytes(&row);
             }
             last = Some(row);
         }

@@ -10,12 +10,22 @@ const STEPS_PER_BYTE_MAX: usize = 4;
 
 /// `escape` makes the pattern's next character stand for itself.
 pub(super) fn is_like(text: &str, pattern: &str, escape: Option<char>) -> bool {
-    if escape.is_none() && !pattern.contains('_') {
+    if is_searched_for(pattern, escape) {
         return by_search(text, pattern);
     }
     let steps = STEPS_PER_BYTE_MAX * (text.len() + pattern.len());
     by_backtracking(text, pattern, escape, steps)
         .unwrap_or_else(|| by_automaton(text, pattern, escape))
+}
+
+/// Whether `pattern` is only words between `%`s.
+pub(super) fn is_searched_for(pattern: &str, escape: Option<char>) -> bool {
+    escape.is_none() && !pattern.contains('_')
+}
+
+/// How many times as long as a search any other pattern may take. The automaton grows with its length.
+pub(super) fn slowness(pattern_bytes: u64) -> u64 {
+    8 + pattern_bytes / 16
 }
 
 /// For a pattern whose only wildcard is `%`. The earliest place of each word leaves the most for the rest.

@@ -1,61 +1,52 @@
 //! Works a plan out once, from the bottom up, and keeps nothing.
 //!
 //! Rows may repeat on the way. An operator that would notice takes its input as a [set](Evaluator::set).
-//! Invariant: every row that is tested or built is paid for first, from a budget of steps and one
-//! of bytes. They count no time, so a query that passes on one replica passes on all.
+//! Invariant: every row that is tested or built is paid for first, from the query's [`Budget`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 
-use super::{Gathered, QueryError, read_of};
+use super::{Query, QueryError, read_of};
 use crate::{
-    Expr, Key, Plan, RelationId, Row, SortKey, Value, graph::Tuple, operators::Fold, plan::Ranked,
+    Budget, Calendar, Expr, Key, Plan, RelationId, Row, SortKey, Value,
+    budget::{Price, sorting_steps, text_bytes},
+    graph::Tuple,
+    operators::Fold,
+    plan::Ranked,
 };
 
-/// About a second's work. A step is one term of an expression, or [`STEP_BYTES`] of a value under it.
-const STEPS_MAX: u64 = 50_000_000;
-const STEP_BYTES: u64 = 32;
-/// Arithmetic on a `NUMERIC` takes as long as a pass over so many bytes.
-const NUMERIC_BYTES: u64 = 512;
-/// Of all the rows that are built.
-const BYTES_MAX: u64 = 160_000_000;
 const ANSWER_ROWS_MAX: u64 = 100_000;
 const ANSWER_BYTES_MAX: u64 = 16_000_000;
+/// Each row of an answer repeats the names of its columns.
+const ANSWER_NAMES_BYTES_MAX: u64 = 32_000_000;
 
 type Outcome<T> = Result<T, QueryError>;
 
 pub(super) struct Evaluator<'a> {
-    inputs: &'a Gathered,
-    steps_left: u64,
-    bytes_left: u64,
-}
-
-/// What some expressions cost for a row.
-struct Price {
-    terms: u64,
-    /// Those that are computed with, and not only copied.
-    columns: Vec<usize>,
-    literal_bytes: u64,
-    texts: Vec<Expr>,
+    pub query: &'a Query,
+    pub calendar: Calendar,
+    pub inputs: &'a BTreeMap<(RelationId, Key), Vec<Row>>,
+    pub budget: Budget,
 }
 
 impl<'a> Evaluator<'a> {
-    pub fn new(inputs: &'a Gathered) -> Self {
-        Self { inputs, steps_left: STEPS_MAX, bytes_left: BYTES_MAX }
-    }
-
     pub fn answer(&mut self) -> Outcome<Vec<Row>> {
-        let query = &self.inputs.query;
-        let plan = query.plan.on(self.inputs.calendar);
+        let query = self.query;
+        let plan = query.plan.on(self.calendar);
         let limit = query.window.limit.unwrap_or(u64::MAX).min(ANSWER_ROWS_MAX + 1);
         let first = self.first(&plan, &query.order, limit.saturating_add(query.window.offset))?;
         let shown = first.into_iter().skip(query.window.offset.try_into().unwrap_or(usize::MAX));
         let rows = Vec::from_iter(shown.map(|it| Row::new(it[..query.columns.len()].to_vec())));
-        let bytes: u64 = rows.iter().flat_map(|row| row.iter().map(bytes_of)).sum();
+        let bytes: u64 = rows.iter().map(|row| size_of_val(&**row) as u64 + text_bytes(row)).sum();
         if rows.len() as u64 > ANSWER_ROWS_MAX || bytes > ANSWER_BYTES_MAX {
             let problem = "gives over 100,000 rows or 16 MB";
             return Err(QueryError::TooLarge { problem, advice: "add a LIMIT, or read in pages" });
+        }
+        let names: usize = query.columns.iter().map(|it| it.name.escape_default().count()).sum();
+        if names as u64 * rows.len() as u64 > ANSWER_NAMES_BYTES_MAX {
+            let problem = "gives over 32 MB of column names, which each row repeats";
+            return Err(QueryError::TooLarge { problem, advice: "shorten them, or add a LIMIT" });
         }
         Ok(rows)
     }
@@ -95,7 +86,7 @@ impl<'a> Evaluator<'a> {
                 let mut groups = BTreeMap::<_, BTreeSet<_>>::new();
                 groups.extend(group.is_empty().then(|| (Key::new([]), BTreeSet::new())));
                 for row in self.set(input)? {
-                    self.spend(aggregates.len() as u64 * steps_of(&row), row.weight_bytes())?;
+                    self.spend(aggregates.len() as u64 * sorting_steps(&row), row.weight_bytes())?;
                     let key = Key::new(group.iter().map(|&column| row[column].clone()));
                     groups.entry(key).or_default().insert(row);
                 }
@@ -142,24 +133,24 @@ impl<'a> Evaluator<'a> {
 
     fn set(&mut self, plan: &Plan) -> Outcome<BTreeSet<Row>> {
         let rows = self.rows(plan)?;
-        self.spend(rows.iter().map(|row| steps_of(row)).sum(), 0)?;
+        self.spend(rows.iter().map(|row| sorting_steps(row)).sum(), 0)?;
         Ok(BTreeSet::from_iter(rows))
     }
 
     fn read(&mut self, plan: &Plan) -> Outcome<&'a [Row]> {
         let read = read_of(plan).expect("it is a scan");
         // `CURRENT_DATE` has become a constant since the rows were gathered, which may lengthen the prefix.
-        let mut gathered = self.inputs.rows.range(..=&read).rev();
+        let mut gathered = self.inputs.range(..=&read).rev();
         let found = gathered.find(|((id, prefix), _)| *id == read.0 && read.1.starts_with(prefix));
         let rows = found.expect("it was gathered").1;
         self.spend(rows.len() as u64, size_of_val(&rows[..]) as u64).map(|()| &rows[..])
     }
 
     fn look_up(&self, id: RelationId, key: &Key) -> Value {
-        let (tally, rows) = (&self.inputs.query.app[id], &self.inputs.rows[&(id, Key::new([]))]);
+        let (tally, rows) = (&self.query.app[id], &self.inputs[&(id, Key::new([]))]);
         let kind = tally.tally_kind().expect("only tallies are looked up");
         match rows.binary_search_by(|row| row[..key.len()].cmp(key)) {
-            _ if tally.retention.has_closed(key, self.inputs.calendar) => Value::Null,
+            _ if tally.retention.has_closed(key, self.calendar) => Value::Null,
             Ok(place) => rows[place].get(key.len()).cloned().unwrap_or(true.into()),
             Err(_) => kind.value(Default::default()),
         }
@@ -183,7 +174,7 @@ impl<'a> Evaluator<'a> {
         }
         index.retain(|key, _| !key.contains(&Value::Null));
         let (mut rows, nulls) =
-            (Vec::new(), vec![Value::Null; right.width(&self.inputs.query.app)]);
+            (Vec::new(), vec![Value::Null; right.width(&self.query.app)]);
         for row in self.set(left)? {
             self.pay(&of_left, &row)?;
             let before = rows.len();
@@ -206,7 +197,7 @@ impl<'a> Evaluator<'a> {
         // Most rows lose on the first key, and then a map need not build them.
         let (input, columns) = match plan {
             Plan::Map { input, columns } => (&**input, columns.clone()),
-            _ => (plan, (0..plan.width(&self.inputs.query.app)).map(Expr::Column).collect()),
+            _ => (plan, (0..plan.width(&self.query.app)).map(Expr::Column).collect()),
         };
         let (of_row, of_key) =
             (Price::of(&columns), Price::of(order.first().map(|key| &columns[key.column])));
@@ -222,7 +213,7 @@ impl<'a> Evaluator<'a> {
             }
             this.pay(&of_row, row)?;
             let row = this.built(Expr::eval_row(&columns, row))?;
-            this.spend(order.len() as u64 + steps_of(&row), 0)?;
+            this.spend(order.len() as u64 + sorting_steps(&row), 0)?;
             let row = Ranked::new(order, row);
             if (first.len() as u64) < limit {
                 this.spend(0, (size_of::<Ranked>() * (1 + order.len())) as u64)?;
@@ -236,12 +227,7 @@ impl<'a> Evaluator<'a> {
     }
 
     fn pay(&mut self, price: &Price, row: &[Value]) -> Outcome<()> {
-        let computed: u64 = price.texts.iter().map(|text| text.computed_bytes(row)).sum();
-        let read: u64 = price.columns.iter().map(|&column| work_bytes(&row[column])).sum();
-        self.spend(
-            price.terms * (1 + (price.literal_bytes + read + computed) / STEP_BYTES),
-            computed,
-        )
+        Ok(self.budget.pay(price, row)?)
     }
 
     fn built(&mut self, row: Row) -> Outcome<Row> {
@@ -249,47 +235,6 @@ impl<'a> Evaluator<'a> {
     }
 
     fn spend(&mut self, steps: u64, bytes: u64) -> Outcome<()> {
-        let left = self.steps_left.checked_sub(steps).zip(self.bytes_left.checked_sub(bytes));
-        (self.steps_left, self.bytes_left) = left.ok_or(QueryError::TooLarge {
-            problem: "takes too much time or memory",
-            advice: "give each join a key, test fewer rows, or make a view of it",
-        })?;
-        Ok(())
+        Ok(self.budget.spend(steps, bytes)?)
     }
-}
-
-impl Price {
-    fn of<'e>(expressions: impl IntoIterator<Item = &'e Expr>) -> Self {
-        let mut price = Self { terms: 0, columns: Vec::new(), literal_bytes: 0, texts: Vec::new() };
-        for expression in expressions {
-            price.texts.extend(expression.computes_text().then(|| expression.clone()));
-            price.columns.extend(expression.operands().flat_map(Expr::columns));
-            let mut waiting = vec![expression];
-            while let Some(term) = waiting.pop() {
-                price.terms += 1;
-                if let Expr::Literal(value) = term {
-                    price.literal_bytes = price.literal_bytes.max(work_bytes(value));
-                }
-                waiting.extend(term.operands());
-            }
-        }
-        price
-    }
-}
-
-fn bytes_of(value: &Value) -> u64 {
-    let stored = value.as_text().map(str::as_bytes).or(value.as_bytes());
-    (size_of::<Value>() + stored.map_or(0, <[u8]>::len)) as u64
-}
-
-fn work_bytes(value: &Value) -> u64 {
-    match value {
-        Value::Numeric(_) => NUMERIC_BYTES,
-        _ => bytes_of(value) - size_of::<Value>() as u64,
-    }
-}
-
-/// What it costs to put `row` in order among others.
-fn steps_of(row: &[Value]) -> u64 {
-    row.iter().map(|value| 1 + bytes_of(value) / (16 * STEP_BYTES)).sum()
 }

@@ -5,16 +5,30 @@
 
 mod evaluate;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use self::evaluate::Evaluator;
 use crate::{
-    App, BinaryOp, Calendar, Column, Expr, Key, Plan, RelationId, Row, Rows, SortKey, SqlError,
+    App, BinaryOp, Budget, Calendar, Column, Expr, Key, Plan, RelationId, Row, Rows, Snapshot,
+    SortKey, Spent, SqlError, Value,
+    budget::text_bytes,
+    graph::Tuple,
     sql::Window,
+    view::cut::{ColumnsRead, note_columns},
 };
 
-/// How many rows a query may read. An edge copies them between two commits, in about 30 ms.
+/// How many rows a query may read. An edge takes their snapshot between two commits, in about 30 ms.
 const ROWS_READ_MAX: usize = 500_000;
+/// About a second's work, and the bytes of all the rows that are built.
+const BUDGET: Budget = Budget::new(50_000_000, 160_000_000);
+
+const TOO_MANY_ROWS: QueryError = QueryError::TooLarge {
+    problem: "reads over 500,000 rows",
+    advice: "set the first columns equal to values, or make a view of it",
+};
 
 /// A compiled `SELECT`, with the values of its parameters. See [`App::query`].
 #[derive(Clone, Debug)]
@@ -27,11 +41,13 @@ pub struct Query {
     pub(crate) columns: Vec<Column>,
 }
 
-/// A query with a copy of the rows that it reads, so that any thread may answer it.
+/// A query with a snapshot of the rows that it reads, so that any thread may answer it.
 pub struct Gathered {
     query: Query,
     calendar: Calendar,
-    rows: BTreeMap<(RelationId, Key), Vec<Row>>,
+    snapshots: BTreeMap<(RelationId, Key), Snapshot>,
+    /// What is left for the answer.
+    budget: Budget,
 }
 
 /// Why a query has no answer.
@@ -88,36 +104,91 @@ impl Query {
         (!is_cut && self.plan.keeps_rows(&self.app)).then_some(()).ok_or(QueryError::MayBecomeFalse)
     }
 
-    /// Copies what it [reads](Self::reads) from `rows_of`.
+    /// Takes a snapshot of what it [reads](Self::reads) from `rows_of`.
     pub fn gather<'a, E: From<QueryError>>(
         &self,
         calendar: Calendar,
         mut rows_of: impl FnMut(RelationId, &Key) -> Result<Rows<'a>, E>,
     ) -> Result<Gathered, E> {
-        let (mut rows, mut left) = (BTreeMap::new(), ROWS_READ_MAX);
+        let (mut snapshots, mut budget) = (BTreeMap::new(), BUDGET);
         for (relation, prefix) in self.reads() {
-            let all = rows_of(relation, &prefix)?;
-            let too_many = QueryError::TooLarge {
-                problem: "reads over 500,000 rows",
-                advice: "set the first columns equal to values, or make a view of it",
-            };
-            let read = match prefix.is_empty() {
-                true => (all.len() <= left as u64).then(|| all.to_vec()),
-                false => Some(Vec::from_iter(all.with_prefix(&prefix).take(left + 1))),
-            };
-            let read = read.filter(|it| it.len() <= left).ok_or(too_many)?;
-            left -= read.len();
-            rows.insert((relation, prefix), read);
+            let rows = rows_of(relation, &prefix)?;
+            if prefix.is_empty() && rows.len() > ROWS_READ_MAX as u64 {
+                return Err(TOO_MANY_ROWS.into());
+            }
+            let snapshot = rows.snapshot(&prefix, &mut budget).map_err(QueryError::from)?;
+            snapshots.insert((relation, prefix), snapshot);
         }
-        Ok(Gathered { query: self.clone(), calendar, rows })
+        Ok(Gathered { query: self.clone(), calendar, snapshots, budget })
+    }
+
+    /// The columns of each relation that decide the answer. Ties in a `LIMIT` may go by any.
+    fn columns_read(&self) -> Option<ColumnsRead> {
+        let (mut read, width) = (ColumnsRead::new(), self.plan.width(&self.app));
+        note_columns(&self.app, &self.plan, (0..width).collect(), &mut read);
+        (!has_top(&self.plan)).then_some(read)
     }
 }
 
 impl Gathered {
     /// The rows, in order. Equal ones are kept, as in any SQL.
     pub fn answer(self) -> Result<Vec<Row>, QueryError> {
-        Evaluator::new(&self).answer()
+        let Self { query, calendar, snapshots, mut budget } = self;
+        let (mut inputs, mut left) = (BTreeMap::new(), ROWS_READ_MAX);
+        let columns_read = query.columns_read();
+        for (read, snapshot) in snapshots {
+            let columns = columns_read.as_ref().and_then(|it| it.get(&read.0));
+            let rows = build(snapshot, columns, left, &mut budget)?;
+            left -= rows.len();
+            inputs.insert(read, rows);
+        }
+        Evaluator { query: &query, calendar, inputs: &inputs, budget }.answer()
     }
+}
+
+impl From<Spent> for QueryError {
+    fn from(_: Spent) -> Self {
+        Self::TooLarge {
+            problem: "takes too much time or memory",
+            advice: "give each join a key, test fewer rows, or make a view of it",
+        }
+    }
+}
+
+/// The rows of `snapshot`. Of those that it decodes, only these `columns` are kept, if any are given.
+fn build(
+    snapshot: Snapshot,
+    columns: Option<&BTreeSet<usize>>,
+    rows_max: usize,
+    budget: &mut Budget,
+) -> Result<Vec<Row>, QueryError> {
+    let (is_decoded, is_product) = (snapshot.is_decoded(), snapshot.is_product());
+    let kept = |(at, value): (usize, &Value)| match columns.is_none_or(|it| it.contains(&at)) {
+        true => value.clone(),
+        false => Value::Null,
+    };
+    let mut rows = Vec::new();
+    for row in snapshot.into_keys() {
+        if is_decoded {
+            budget.pay_for_decoding(row.as_deref())?;
+        }
+        let Some(mut row) = row else { continue };
+        if is_decoded {
+            row = Row::new(row.iter().enumerate().map(kept));
+            budget.spend(0, row.weight_bytes() + text_bytes(&row))?;
+        } else if is_product {
+            budget.spend(row.len() as u64, row.weight_bytes())?;
+        }
+        if rows.len() == rows_max {
+            return Err(TOO_MANY_ROWS);
+        }
+        rows.push(row);
+    }
+    Ok(rows)
+}
+
+fn has_top(plan: &Plan) -> bool {
+    matches!(plan, Plan::Top { .. }) || plan.inputs().into_iter().any(|input| has_top(input))
 }
 
 /// If `plan` is a scan, or a filter of one: the relation, and the values that its rows start with.

@@ -6,6 +6,7 @@ mod changes;
 mod parts;
 mod product;
 mod rows;
+mod snapshot;
 mod sorted;
 mod watches;
 
@@ -14,5 +15,6 @@ pub(crate) use census::{Census, hash_row};
 pub use changes::{Changes, Step};
 pub(crate) use parts::{Counts, Parts};
 pub use rows::Rows;
+pub use snapshot::Snapshot;
 pub(crate) use sorted::Sorted;
 pub(crate) use watches::{Form, Watches};

@@ -8,7 +8,7 @@ use std::{cmp::Ordering, collections::BTreeSet, fmt};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{Sorted, product::product, sorted::RowIter};
-use crate::{Key, Row, Value, view::factors::Layout};
+use crate::{Key, Row, Value, rows::versions, view::factors::Layout};
 
 /// The rows of a variable or a view, borrowed from whoever keeps them.
 ///
@@ -79,16 +79,6 @@ impl<'a> Rows<'a> {
         self.combine(|_, factor| factor.iter())
     }
 
-    /// A copy of them all, made faster than [`Self::iter`] would.
-    pub(crate) fn to_vec(&self) -> Vec<Row> {
-        let mut rows = Vec::with_capacity(self.len() as usize);
-        match self.factors[..] {
-            [only] => rows.extend(only.iter()),
-            _ => rows.extend(self.iter()),
-        }
-        rows
-    }
-
     /// The next page: those that come after `row`'s key. The row may have changed or gone since.
     pub fn after(&self, row: &[Value]) -> impl Iterator<Item = Row> + use<'a> {
         self.after_with_prefix(row, &[])
@@ -115,10 +105,8 @@ impl<'a> Rows<'a> {
                     Ordering::Less if is_whole_key => factor.with_prefix(part),
                     Ordering::Less => Box::new(std::iter::empty()),
                     Ordering::Equal => {
-                        let rest = factor.after(part.clone());
-                        let rest =
-                            rest.skip_while(move |row| is_whole_key && row.starts_with(&part));
-                        Box::new(rest.take_while(move |row| row.starts_with(&key)))
+                        let rest = factor.after(part.clone(), key);
+                        Box::new(rest.skip_while(move |row| is_whole_key && row.starts_with(&part)))
                     }
                     Ordering::Greater => factor.with_prefix(key),
                 }
@@ -138,6 +126,19 @@ impl<'a> Rows<'a> {
         (key.len() <= self.layout.width()).then_some(rows).into_iter().flatten()
     }
 
+    /// The same, with `None` for each deleted key of a device table, which costs as much to pass over as a row.
+    pub(crate) fn keys_with_prefix(
+        &self,
+        key: &[Value],
+    ) -> Box<dyn Iterator<Item = Option<Row>> + 'a> {
+        let Some(table) = self.factors[0].device_table() else {
+            return Box::new(self.with_prefix(key).map(Some));
+        };
+        let key = Row::new(key.iter().cloned());
+        let rows = versions::shown(table, self.factors[0].stored(key.clone()));
+        Box::new(rows.map(move |row| row.filter(|it| it.starts_with(&key))))
+    }
+
     /// A hash of them all, for telling whether two replicas agree. A tally is read each time,
     /// and a table or a view only the first time.
     pub fn digest(&self) -> u64 {
@@ -149,7 +150,7 @@ impl<'a> Rows<'a> {
         hasher.digest()
     }
 
-    fn parts(&self, row: &[Value]) -> Vec<Row> {
+    pub(super) fn parts(&self, row: &[Value]) -> Vec<Row> {
         (0..self.factors.len()).map(|factor| self.layout.part_of(factor, row)).collect()
     }
 

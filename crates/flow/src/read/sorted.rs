@@ -6,6 +6,7 @@ use super::{Census, Parts, hash_row};
 use crate::{
     Relation, Row, Value,
     inputs::{tallies::Tally, visible},
+    rows::versions,
     view::output::Output,
 };
 
@@ -65,26 +66,50 @@ impl<'a> Sorted<'a> {
     }
 
     pub(super) fn iter(self) -> RowIter<'a> {
-        self.near(&[])
+        self.near(&[], &[])
     }
 
     pub(super) fn contains(self, row: &[Value]) -> bool {
-        self.near(row).find(|found| **found >= *row).is_some_and(|found| *found == *row)
+        self.near(row, row).find(|found| **found >= *row).is_some_and(|found| *found == *row)
     }
 
-    pub(super) fn after(self, row: Row) -> RowIter<'a> {
-        Box::new(self.near(&row).skip_while(move |found| *found <= row))
+    /// Those after `row`, as long as they start with `prefix`.
+    pub(super) fn after(self, row: Row, prefix: Row) -> RowIter<'a> {
+        let from = self.near(&row, &prefix).skip_while(move |found| *found <= row);
+        Box::new(from.take_while(move |found| found.starts_with(&prefix)))
     }
 
     pub(super) fn with_prefix(self, prefix: Row) -> RowIter<'a> {
         let start = prefix.clone();
-        let from = self.near(&prefix).skip_while(move |found| *found < start);
+        let from = self.near(&prefix, &prefix).skip_while(move |found| *found < start);
         Box::new(from.take_while(move |found| found.starts_with(&prefix)))
     }
 
-    /// The rows from `start` on, perhaps after a few lesser ones that have its key.
-    fn near(self, start: &[Value]) -> RowIter<'a> {
+    /// The relation, if its rows are decoded from versions at each read.
+    pub(super) fn device_table(self) -> Option<&'a Relation> {
+        let Self::Table { relation, .. } = self else { return None };
+        relation.is_device_table().then_some(relation)
+    }
+
+    /// As [`Self::with_prefix`], but of a device table the versions of the keys that such rows may have.
+    pub(super) fn stored(self, prefix: Row) -> RowIter<'a> {
         match self {
+            Self::Table { table, relation, .. } if relation.is_device_table() => {
+                Box::new(versions::stored(table, relation, &prefix, &prefix))
+            }
+            _ if prefix.is_empty() => self.iter(),
+            _ => self.with_prefix(prefix),
+        }
+    }
+
+    /// The rows from `start` on, perhaps after a few lesser ones that have its key. It may end with the
+    /// last that has `prefix`, and passes over no deleted key beyond that.
+    fn near(self, start: &[Value], prefix: &[Value]) -> RowIter<'a> {
+        match self {
+            Self::Table { table, relation, .. } if relation.is_device_table() => {
+                let stored = versions::stored(table, relation, start, prefix);
+                Box::new(versions::shown(relation, stored).flatten())
+            }
             Self::Table { table, relation, .. } => {
                 Box::new(visible::rows_from(table, relation, start))
             }

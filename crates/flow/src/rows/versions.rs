@@ -2,6 +2,8 @@
 //!
 //! A key has several versions only if edges have taken writes to it apart, and until one of them rewrites it.
 
+use std::borrow::Borrow;
+
 use driftwood_lattice::{
     Dot, Lattice,
     table::{Incarnation, Table, Transition},
@@ -50,6 +52,33 @@ pub(crate) fn starting_at<'a>(
             of_key.push((presence, version));
         }
         Some((key, Joined::of(&of_key).derive(table, key)))
+    })
+}
+
+/// The versions of the keys from that of `start` on, as long as they agree with `prefix`.
+pub(crate) fn stored<'a>(
+    versions: &'a Table<Row>,
+    table: &Relation,
+    start: &[Value],
+    prefix: &[Value],
+) -> impl Iterator<Item = Row> + use<'a> {
+    let [first, prefix] = [start, prefix].map(|it| Key::new(it.iter().take(table.key_len).cloned()));
+    let within = versions.starting_at(first).take_while(move |(key, _)| key.starts_with(&prefix));
+    within.map(|(_, version)| version.row().clone())
+}
+
+/// For each key of these [`stored`] versions, its row if it shows one.
+pub(crate) fn shown(
+    table: impl Borrow<Relation>,
+    versions: impl Iterator<Item = Row>,
+) -> impl Iterator<Item = Option<Row>> {
+    let (mut versions, mut of_key) = (versions.peekable(), Vec::new());
+    std::iter::from_fn(move || {
+        let (first, table) = (versions.next()?, table.borrow());
+        let key = &first[..table.key_len];
+        of_key.clear();
+        of_key.extend(std::iter::from_fn(|| versions.next_if(|next| next.starts_with(key))));
+        Some(table.row_in(key, &join([&first].into_iter().chain(&of_key))))
     })
 }
 

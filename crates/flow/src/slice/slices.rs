@@ -22,6 +22,7 @@ use super::{
     memberships::Memberships,
 };
 use crate::{
+    view::masks::Mask,
     App, Claims, Derivation, Expr, Key, Need, Plan, RelationId, Value,
     graph::{Batch, Sign},
     view::cut::{CarrierLookup, Cut},
@@ -56,6 +57,7 @@ pub(super) struct SliceContents {
 struct Carrier {
     /// What holders get of a row. The rest only decides who they are.
     columns: Vec<Expr>,
+    mask: Mask,
     index: ClaimIndex<u32>,
 }
 
@@ -103,7 +105,7 @@ impl Member {
 impl Slices {
     /// An empty index, and the plans whose derivations it must be [fed](Self::apply). The first of
     /// those are the carriers', in their order.
-    pub(crate) fn new(app: &App, cut: &Cut) -> (Self, Vec<Arc<Plan>>) {
+    pub(crate) fn new(app: &App, cut: &Cut, masks: &[Mask]) -> (Self, Vec<Arc<Plan>>) {
         let mut slices = Self {
             carriers: Vec::new(),
             subqueries: Vec::new(),
@@ -118,11 +120,11 @@ impl Slices {
         };
         let selections = Vec::from_iter(cut.carriers.iter().map(|it| Selection::of(it, app)));
         let mut inputs = Vec::from_iter(selections.iter().map(|it| it.input.clone()));
-        for Selection { condition, columns, .. } in selections {
+        for (Selection { condition, columns, .. }, mask) in selections.into_iter().zip(masks) {
             slices.add_subqueries(app, &condition, &mut inputs);
             slices
                 .carriers
-                .push(Carrier { columns, index: ClaimIndex::new(&condition, Vec::new()) });
+                .push(Carrier { columns, mask: mask.clone(), index: ClaimIndex::new(&condition, Vec::new()) });
         }
         let always = Expr::Literal(true.into());
         for (&tally, conditions) in &cut.whole_tallies {
@@ -213,7 +215,8 @@ impl Slices {
             return sent;
         }
         for (Derivation { row, support }, sign) in changes.iter() {
-            let shown = Expr::eval_row(&self.carriers[input].columns, row);
+            let Carrier { columns, mask, .. } = &self.carriers[input];
+            let shown = mask.apply(&Expr::eval_row(columns, row));
             let derivation = Derivation { row: shown, support: support.clone() };
             let id = self.count(input, &derivation, sign);
             self.carriers[input].index.apply(row, id, sign);

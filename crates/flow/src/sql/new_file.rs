@@ -6,9 +6,11 @@
 use std::collections::BTreeMap;
 
 use super::{Fault, SqlError, locate, misread};
-use crate::{App, Grant, Right, TallyKind};
+use crate::{App, Grant, RelationId, Right, TallyKind, view::{cut::Cut, masks::Mask}};
 
 const JOIN_TABLES: &str = "join only tables, and have a server keep them up to date";
+const BELOW_THE_JOIN: &str =
+    "compute the column in a view or subquery of its own table, and LEFT JOIN that";
 
 impl App {
     /// Checks a file with which a cluster is to start, or which is to follow `old`.
@@ -27,8 +29,63 @@ impl App {
         old.into_iter().try_for_each(|old| self.check_told_apart(old))?;
         self.device_grants().try_for_each(|grant| self.check_set_is_read(grant, old))?;
         self.grants().iter().try_for_each(|grant| self.check_rows_are_read(grant))?;
+        old.into_iter().try_for_each(|old| self.check_masks_are_kept(old))?;
         let mut reads = self.grants().iter().filter(|grant| grant.right == Right::Read);
-        reads.try_for_each(|grant| self.check_unmatched(grant, old))
+        reads.try_for_each(|it| self.check_unmatched(it, old).and(self.check_exposed(it, old)))
+    }
+
+    /// A device keeps its rows of an edition, and their stand-ins are good only for the expressions of their time.
+    fn check_masks_are_kept(&self, old: &Self) -> Result<(), SqlError> {
+        let masks = |app, view| Mask::all_of(app, view, &Cut::of(app, view));
+        let is_stale = |&(view, _): &(RelationId, _)| {
+            let is_changed = |(was, is): (&Mask, Mask)| !was.is_empty() && !was.hides_as(&is);
+            old.has_edition(self.edition(view))
+                && !self.is_sliced(view)
+                && masks(old, view).iter().zip(masks(self, view)).any(is_changed)
+        };
+        let Some((_, view)) = self.relations().find(is_stale) else { return Ok(()) };
+        let message = format!(
+            "`{}` would need values that it has hidden from devices, which would not fetch them",
+            view.name
+        );
+        Err(locate(self.source(), &view.name, None, message, BELOW_THE_JOIN))
+    }
+
+    /// A grant that gives away more of a column than its view shows must say so, unless it gave that before.
+    fn check_exposed(&self, grant: &Grant, old: Option<&Self>) -> Result<(), SqlError> {
+        let (role, view) = (&grant.role, grant.relation);
+        let old = old.filter(|old| old.may_read(role, view) && old.has_edition(self.edition(view)));
+        let given = old.map_or(Vec::new(), |old| old.columns_exposed_to(role, view));
+        let mut columns = self.columns_exposed_to(role, view);
+        columns.retain(|it| !given.contains(it));
+        if columns.is_empty() || self.unmatched_grants.contains(&(role.clone(), view)) {
+            return Ok(());
+        }
+        let name = &self[view].name;
+        let message = format!(
+            "`{name}` would send `{role}` all of {}, which the view does not show, because its \
+             holder does the LEFT JOIN, and whatever follows it, itself",
+            columns.join(" and ")
+        );
+        let help = format!(
+            "if that is meant, write GRANT SELECT ON {name} TO {role} WITH UNMATCHED ROWS; if not, \
+             {BELOW_THE_JOIN}"
+        );
+        Err(locate(self.source(), name, None, message, &help))
+    }
+
+    /// The names of the columns that no stand-in hides, in carriers of tables that `role` may not wholly read.
+    fn columns_exposed_to(&self, role: &str, view: RelationId) -> Vec<String> {
+        let cut = Cut::of(self, view);
+        let is_hidden = |&id: &RelationId| {
+            !self[id].is_local() && (!self.may_read(role, id) || self.is_confined(role, id))
+        };
+        let mut columns = Vec::new();
+        for (carrier, mask) in cut.carriers.iter().zip(Mask::all_of(self, view, &cut)) {
+            let (names, is_secret) = (carrier.column_names(self), carrier.scanned().iter().any(is_hidden));
+            columns.extend(mask.exposed.iter().filter(|_| is_secret).map(|&at| names[at].clone()));
+        }
+        columns
     }
 
     /// Replicas know a file by its digest, so one with that of `old` can change nothing.

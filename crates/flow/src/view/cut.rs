@@ -342,7 +342,7 @@ pub(crate) fn is_monotone(app: &App, plan: &Plan) -> bool {
 }
 
 /// Adds to `read` what decides which rows `plan` has, and their `wanted` columns.
-pub(super) fn note_columns(
+pub(crate) fn note_columns(
     app: &App,
     plan: &Plan,
     wanted: BTreeSet<usize>,

@@ -13,6 +13,7 @@ use serde::Serialize;
 use super::{
     cut::{CarrierLookup, Cut},
     factors::Factors,
+    masks::Mask,
 };
 use crate::{App, Column, Definition, Expr, Plan, RelationId, app::digest};
 
@@ -55,7 +56,7 @@ impl App {
     pub fn publishes_alike(&self, other: &Self, relation: RelationId) -> bool {
         let lookups = |app| {
             let cut = Cut::of(app, relation);
-            digest(&(cut.lookups, cut.rankings))
+            digest(&(Mask::all_of(app, relation, &cut), cut.lookups, cut.rankings))
         };
         self.has_edition(other.edition(relation)) && lookups(self) == lookups(other)
     }

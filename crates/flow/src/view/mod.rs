@@ -13,6 +13,7 @@ pub(crate) mod held;
 mod leaders;
 mod likeness;
 pub(crate) mod maintained;
+pub(crate) mod masks;
 pub(crate) mod output;
 pub(crate) mod publication;
 mod scanned;

@@ -20,12 +20,13 @@ use driftwood_lattice::{
 use super::{
     bounds::{Bounds, Outbox},
     cut::Cut,
+    masks::Mask,
     scanned::ScannedTally,
 };
 use crate::{
     App, Catalog, Derivation, Expr, Key, Plan, Relation, RelationId, Row, SliceDelta, Slices,
     Value, ViewState,
-    graph::{Compiler, Excess, Graph, NodeId, Purpose, Sign},
+    graph::{Compiler, Excess, Graph, NodeId, Purpose, Sign, Tuple},
     inputs::tallies::{Rise, Tallies},
     rows::versions::RowChange,
 };
@@ -36,6 +37,8 @@ pub(crate) struct Publication {
     scans: BTreeMap<RelationId, Scan>,
     /// In a sliced view, the inputs of `slices`.
     carriers: Vec<NodeId>,
+    /// One for each carrier. Those of a sliced view are applied by `slices`.
+    masks: Vec<Mask>,
     slices: Option<Slices>,
     bounds: Vec<Bounds>,
     whole_tallies: BTreeMap<RelationId, ScannedTally>,
@@ -102,7 +105,9 @@ impl Publication {
             let source = compiler.source(Arc::new(Plan::Scan(table)));
             (table, Scan { source, columns, relation: app[table].clone() })
         };
-        let (slices, plans) = app.is_sliced(relation).then(|| Slices::new(app, &cut)).unzip();
+        let masks = Mask::all_of(app, relation, &cut);
+        let (slices, plans) =
+            app.is_sliced(relation).then(|| Slices::new(app, &cut, &masks)).unzip();
         let plans = plans.as_ref().unwrap_or(&cut.carriers);
         // Keys that claims choose among are all in the delta, since each may be in some slice.
         let scanned = |&tally| {
@@ -113,6 +118,7 @@ impl Publication {
         Self {
             scans: cut.columns_read(app).into_iter().map(scan).collect(),
             carriers: plans.iter().map(|plan| compiler.derivations(plan)).collect(),
+            masks,
             slices,
             graph: compiler.finish(),
             whole_tallies: cut.whole_tallies.keys().map(scanned).collect(),
@@ -323,8 +329,8 @@ impl Publication {
                 let sliced = self.slices.as_mut().map(|slices| slices.apply(carrier, changes));
                 if sliced.is_none() {
                     let added = changes.iter().filter(|&(_, sign)| sign == Sign::Added);
-                    self.delta.carriers[carrier]
-                        .extend(added.map(|(derivation, _)| derivation.clone()));
+                    let masked = |it: &Derivation| it.derive(self.masks[carrier].apply(&it.row));
+                    self.delta.carriers[carrier].extend(added.map(|(it, _)| masked(it)));
                 }
                 let changes = sliced.as_ref().unwrap_or(changes);
                 for bounds in self.bounds.iter_mut().filter(|bounds| bounds.carrier() == carrier) {

@@ -7,14 +7,17 @@ use std::{
 
 use super::fact::{Fact, Path};
 use crate::{
-    Aggregate, BinaryOp, Claims, Expr, Key, Plan, RelationId, Replica, Row, SortKey, Value,
-    operators::Fold, plan::Ranked,
+    Aggregate, BinaryOp, Budget, Claims, Expr, Key, Plan, RelationId, Replica, Row, SortKey, Value,
+    budget::{Price, text_bytes},
+    graph::Tuple,
+    operators::Fold,
+    plan::Ranked,
 };
 
-/// The rows that one question may look at: enough to scan a large table twice, in about 20 ms.
-const ROWS_MAX: usize = 100_000;
-/// And the values that it may copy into its paths, at 16 bytes each.
-const VALUES_MAX: usize = 4_000_000;
+/// What one question may take of the thread that serves all others, and what it may copy into its paths.
+const BUDGET: Budget = Budget::new(25_000_000, 64_000_000);
+/// So it looks at 100,000 rows at most: enough to scan a large table twice, in about 20 ms.
+const ROW_STEPS: u64 = 250;
 /// A fact takes about the room of this many values.
 const FACT_VALUES: usize = 7;
 
@@ -25,8 +28,7 @@ pub(super) struct Search<'a> {
     replica: &'a Replica,
     pub claims: &'a Claims,
     pub is_in_subquery: bool,
-    rows_left: usize,
-    values_left: usize,
+    budget: Budget,
 }
 
 impl<'a> Search<'a> {
@@ -35,13 +37,12 @@ impl<'a> Search<'a> {
             replica,
             claims,
             is_in_subquery: false,
-            rows_left: ROWS_MAX,
-            values_left: VALUES_MAX,
+budget: BUDGET,
         }
     }
 
     pub fn is_spent(&self) -> bool {
-        self.rows_left == 0 || self.values_left == 0
+        self.budget.is_spent()
     }
 
     /// The paths to the rows of `plan` that have the `wanted` values, and those that break off.
@@ -52,7 +53,8 @@ impl<'a> Search<'a> {
             Plan::Map { input, columns } => {
                 let columns = &self.dated(columns);
                 let paths = self.paths(input, &passed_down(wanted, |at| columns[at].as_column()));
-                let paths = paths.into_iter().take_while(|_| self.spend_values(columns.len()));
+                let price = Price::of(columns);
+                let paths = paths.into_iter().take_while(|it| self.pay(&price, it, columns.len()));
                 paths.map(|path| path.map(|row| Expr::eval_row(columns, row))).collect()
             }
             Plan::Filter { input, condition } => {
@@ -62,9 +64,10 @@ impl<'a> Search<'a> {
                     condition.conjuncts().into_iter().partition(|it| it.reads_claims());
                 let mut paths = self.test_each(paths, plan, others.into_iter().cloned(), true);
                 for condition in on_claims {
-                    let price = FACT_VALUES + 2 * condition.terms().unwrap_or_default();
+                    let values = FACT_VALUES + 2 * condition.terms().unwrap_or_default();
+                    let price = Price::of([condition]);
                     paths.retain_mut(|path| {
-                        if self.spend_values(price) {
+                        if self.pay(&price, path, values) {
                             self.test_claims(path, plan, condition);
                         }
                         !self.is_spent()
@@ -114,11 +117,22 @@ impl<'a> Search<'a> {
 
     fn scan(&mut self, variable: RelationId, wanted: &Wanted) -> Vec<Path<'a>> {
         let prefix: Vec<_> = (0..).map_while(|column| wanted.get(&column).cloned()).collect();
-        let rows = self.replica.read(variable).with_prefix(&prefix);
-        let rows = rows.take_while(|_| self.spend()).filter(|row| has(row, wanted));
-        let mut paths: Vec<_> =
-            rows.map(|row| Path::to(row.clone(), Fact::Has(variable, row))).collect();
-        if paths.is_empty() && self.spend() {
+        let is_decoded = self.replica.app()[variable].is_device_table();
+        let mut paths = Vec::new();
+        for row in self.replica.read(variable).keys_with_prefix(&prefix) {
+            let steps = if row.is_some() { ROW_STEPS } else { 0 };
+            if is_decoded {
+                _ = self.budget.pay_for_decoding(row.as_deref());
+            }
+            let found = row.filter(|row| has(row, wanted));
+            let copied = |row: &Row| row.weight_bytes() + text_bytes(row);
+            let bytes = found.as_ref().filter(|_| is_decoded).map_or(0, copied);
+            if self.budget.spend(steps, bytes).is_err() {
+                break;
+            }
+            paths.extend(found.map(|row| Path::to(row.clone(), Fact::Has(variable, row))));
+        }
+        if paths.is_empty() && self.budget.spend(ROW_STEPS, 0).is_ok() {
             paths.push(Path::broken(Fact::Lacks(variable, wanted.clone())));
         }
         paths
@@ -230,8 +244,9 @@ impl<'a> Search<'a> {
     ) -> Vec<Path<'a>> {
         let conditions =
             Vec::from_iter(conditions.map(|it| Rc::new(it.on(self.replica.calendar()))));
-        let price = FACT_VALUES * conditions.len();
-        let paths = paths.into_iter().take_while(|_| self.spend_values(price));
+        let price = Price::of(conditions.iter().map(|it| &**it));
+        let values = FACT_VALUES * conditions.len();
+        let paths = paths.into_iter().take_while(|path| self.pay(&price, path, values));
         paths.map(|path| path.test(plan, &conditions, thorough)).collect()
     }
 
@@ -281,14 +296,14 @@ impl<'a> Search<'a> {
         expressions.iter().map(|it| it.on(self.replica.calendar())).collect()
     }
 
-    fn spend_values(&mut self, values: usize) -> bool {
-        self.values_left = self.values_left.saturating_sub(values);
-        self.values_left > 0
+    /// Pays for some expressions on the row of `path`, and for so many `values` that it gains.
+    fn pay(&mut self, price: &Price, path: &Path, values: usize) -> bool {
+        path.row.as_ref().is_none_or(|row| self.budget.pay(price, row).is_ok())
+            && self.spend_values(values)
     }
 
-    fn spend(&mut self) -> bool {
-        self.rows_left = self.rows_left.saturating_sub(1);
-        !self.is_spent()
+    fn spend_values(&mut self, values: usize) -> bool {
+        self.budget.spend(0, (values * size_of::<Value>()) as u64).is_ok()
     }
 }
 

@@ -15,6 +15,7 @@ use crate::{
     view::{
         bounds::{Bounds, Outbox},
         cut::{ColumnsRead, Cut},
+        masks::Mask,
         scanned::ScannedTally,
     },
 };
@@ -89,10 +90,14 @@ impl Replica {
             shadows,
             budget_bytes,
         };
+        let masks = Mask::all_of(app, relation, &cut);
         let mut carriers = vec![BTreeSet::new(); cut.carriers.len()];
         for Wanted { carrier, rows } in wanted {
             let plan = cut.carriers.get(*carrier).filter(|it| rows.fits(it.width(app)))?;
-            carriers[*carrier].extend(search.derive(plan, rows)?);
+            // The holder has only stand-ins for hidden values, and must not be able to guess at them.
+            let mask = &masks[*carrier];
+            let found = search.derive(plan, &rows.passed_down(|at| (!mask.hides(at)).then_some(at)))?;
+            carriers[*carrier].extend(found.iter().map(|it| it.derive(mask.apply(&it.row))));
         }
         let bounds = search.bounds(cut, &carriers, with_tallies)?;
         let dead = DotSet::join_all(merged.values().map(Table::dead));

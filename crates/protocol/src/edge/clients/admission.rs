@@ -70,6 +70,9 @@ impl<'a> Rights<'a> {
             return Err(Refusal::UnknownLedger(ledger));
         }
         let (app, updates) = (&state.edits.vocabulary, Updates::decode(&body)?);
+        if updates.unpacked_bytes() > Updates::UNPACKED_BYTES_MAX {
+            return Err(WireError::Malformed.into());
+        }
         let (writer, offered) = (WriterId::of_device(self.present.subject(), nonce), updates.len());
         let batch = Batch::stamp(ledger, writer, base, &updates, body);
         let (mut roles, mut declined) = (vec![self.present.role.as_str()], Runs::default());

@@ -4,14 +4,12 @@
 //! claims on tallies that it cannot read at all are ignored, and claims that are not held are paced.
 //! Of a tally that it reads only through slices, the keys of other slices are ignored too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use driftwood_flow::{App, RowWrite};
 use driftwood_lattice::Lattice;
 
-use super::{
-    debts::{Account, AccountId, Debts},
-    rows::{row_of, take_visible_rows},
-};
+use super::debts::{Account, AccountId, Debts};
 use crate::{
     Caller, Check, Claims, Millis, Ticket, Update, Updates, Verdict,
     check::sliced_tallies,
@@ -27,6 +25,8 @@ pub(super) struct OpenCheck {
     claims: Claims,
     /// The claimed totals, up to the last that this edge lacks.
     totals: Vec<Update>,
+    /// The same for the claimed rows.
+    rows: Vec<RowWrite>,
     verdict: Verdict,
     is_paced: bool,
     /// It has ignored totals that are outside the caller's slices.
@@ -45,20 +45,20 @@ impl OpenCheck {
     ) -> Self {
         io.note("devices_checked");
         let is_paced = owed_ms(caller, debts, io.now) > CREDIT_MS;
-        let mut totals = if is_paced { Vec::new() } else { claimed.unpack() };
+        let mut totals = if is_paced { Vec::new() } else { claimed.greatest().collect() };
         let rows = take_visible_rows(&mut totals, caller, state);
         let has_passed_over = keep_visible(&mut totals, caller, state);
-        totals.extend(rows);
 
         let verdict = Verdict::Pending(state.roll_call.renew(ticket));
-        let mut check = Self { claims, totals, verdict, is_paced, has_passed_over };
+        let mut check = Self { claims, totals, rows, verdict, is_paced, has_passed_over };
         if !is_paced {
             state.ledgers.show_all(&mut state.tree);
         }
         check.poll(state);
         // A few kilobytes unpack to megabytes, which only a check that is charged may go on holding.
         check.totals.shrink_to_fit();
-        if !check.totals.is_empty() {
+        check.rows.shrink_to_fit();
+        if check.lacks_some() {
             charge_high_guess(caller, debts, io);
         }
         check
@@ -80,12 +80,13 @@ impl OpenCheck {
         let tree = &state.tree;
         let total_at = |slot| tree.total_at(slot).max(tree.safe_level(slot));
         let total = |cell: &_| tree.cells.find(cell).map_or(0, total_at);
-        let is_held = |it: &mut Update| match row_of(it, &state.edits.vocabulary) {
-            Some(row) => state.edits.has_row(&row),
-            None => it.amount <= total(&it.cell) || tree.cells.is_closed(&it.cell),
-        };
+        let is_held =
+            |it: &mut Update| it.amount <= total(&it.cell) || tree.cells.is_closed(&it.cell);
         while self.totals.pop_if(is_held).is_some() {}
-        let is_held = self.totals.is_empty()
+        let edits = &state.edits;
+        let has_row = |it: &mut RowWrite| is_known(it, &edits.vocabulary) && edits.has_row(it);
+        while self.rows.pop_if(has_row).is_some() {}
+        let is_held = !self.lacks_some()
             && self.claims.version <= state.amendments.version.id()
             && state.edits.seen().covers(&self.claims.edits);
         match is_held {
@@ -96,6 +97,10 @@ impl OpenCheck {
                 Verdict::Pending(ticket)
             }
         }
+    }
+
+    fn lacks_some(&self) -> bool {
+        !self.totals.is_empty() || !self.rows.is_empty()
     }
 
     pub fn is_ready(&self) -> bool {
@@ -123,6 +128,34 @@ pub(super) fn may_guess(caller: &Caller, debts: &Debts, now: Millis) -> bool {
 
 pub(super) fn charge_high_guess(caller: &Caller, debts: &mut Debts, io: &mut Io) {
     debts.charge(AccountId::of(caller, Account::Checks), LACKING_MS, io);
+}
+
+/// Takes the row writes out of what a check claims, and returns those of keys that `caller` is sent.
+///
+/// No other is decoded. Those of one key are joined, so that the edge's own row is read once.
+fn take_visible_rows(claimed: &mut Vec<Update>, caller: &Caller, state: &State) -> Vec<RowWrite> {
+    let (app, claims) = (&state.amendments.safe_version.app, caller.claims.in_role(&caller.role));
+    let is_sent = |Update { cell, .. }: &Update| {
+        cell.kind(app).is_some()
+            && app.sends_key(&claims, cell.tally, &cell.key[..app[cell.tally].key_len])
+    };
+    let sent = claimed.extract_if(.., |it| it.is_of_row(app)).filter(is_sent);
+    let (mut by_key, mut unknown) = (BTreeMap::<_, RowWrite>::new(), Vec::new());
+    for write in sent.filter_map(|it| RowWrite::decode(it.cell.tally, &it.cell.key)) {
+        if is_known(&write, &state.edits.vocabulary) {
+            (by_key.entry((write.table, write.key.clone())))
+                .and_modify(|joined| _ = joined.state.merge(&write.state))
+                .or_insert(write);
+        } else {
+            unknown.push(write);
+        }
+    }
+    by_key.into_values().chain(unknown).collect()
+}
+
+/// An edge cannot have taken a write to a column that none of its SQL files has.
+fn is_known(write: &RowWrite, vocabulary: &App) -> bool {
+    vocabulary.get(write.table).is_some_and(|table| write.check(table).is_ok())
 }
 
 /// Drops the cells that nothing which `caller` may read depends on. Says whether some are of other slices.

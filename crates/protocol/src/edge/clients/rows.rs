@@ -13,7 +13,7 @@ use driftwood_lattice::{DotSet, Lattice};
 
 use super::tied::Tied;
 use crate::{
-    Caller, Cell, Refusal, Update, Updates,
+    Cell, Refusal, Update, Updates,
     batch::{Batch, BatchId},
     cell::Group,
     edge::{
@@ -151,33 +151,13 @@ fn commit_within(
 
 /// The rows of those writes of a batch that lie wholly within `stamps`, and those of the others.
 fn split_rows(stamps: &Runs, id: BatchId, updates: &Updates, app: &App) -> [Vec<RowWrite>; 2] {
-    let (all, mut start, mut parts) = (updates.unpack(), 0, [Vec::new(), Vec::new()]);
-    for end in (1..=all.len()).filter(|&end| updates.is_between_writes(end)) {
+    let (mut start, mut parts) = (0, [Vec::new(), Vec::new()]);
+    for end in (1..=updates.len()).filter(|&end| updates.is_between_writes(end)) {
         let write = std::mem::replace(&mut start, end)..end;
         let is_within = write.clone().all(|at| stamps.contains(id.after + 1 + at as u64));
-        parts[usize::from(!is_within)].extend(all[write].iter().filter_map(|it| row_of(it, app)));
+        parts[usize::from(!is_within)].push(write);
     }
-    parts
-}
-
-/// The row write that `update` is, if it is one.
-pub(super) fn row_of(update: &Update, app: &App) -> Option<RowWrite> {
-    update.is_of_row(app).then(|| RowWrite::decode(update.cell.tally, &update.cell.key))?
-}
-
-/// Takes the row writes out of what a check claims, and returns those of keys that `caller` is sent.
-pub(super) fn take_visible_rows(
-    claimed: &mut Vec<Update>,
-    caller: &Caller,
-    state: &State,
-) -> Vec<Update> {
-    let app = &state.amendments.safe_version.app;
-    let is_sent = |row: RowWrite| {
-        app[row.table].accepts_key(&row.key)
-            && app.sends_key(&caller.claims.in_role(&caller.role), row.table, &row.key)
-    };
-    let rows = claimed.extract_if(.., |it| it.is_of_row(app));
-    rows.filter(|it| row_of(it, app).is_some_and(is_sent)).collect()
+    parts.map(|writes| updates.row_writes_in(app, &writes))
 }
 
 /// Whether a cell is no row write, or one whose columns and values `app` knows.
