@@ -4,7 +4,6 @@ mod app;
 mod budget;
 mod calendar;
 mod claims;
-mod compound;
 mod expr;
 mod graph;
 mod holder;
@@ -33,7 +32,6 @@ pub use app::{
 pub use budget::{Budget, Spent};
 pub use calendar::{Calendar, Retention};
 pub use claims::Claims;
-pub use compound::{Compound, Part, PartKind};
 pub use expr::{BinaryOp, Builtin, Claim, Expr, Function, TimeField, TypeError, UnaryOp};
 pub use graph::DenseMap;
 pub use holder::{Holder, Withheld};

@@ -3,7 +3,6 @@
 mod bookmark;
 mod census;
 mod changes;
-mod parts;
 mod product;
 mod rows;
 mod snapshot;
@@ -13,7 +12,6 @@ mod watches;
 pub use bookmark::Bookmark;
 pub(crate) use census::{Census, hash_row};
 pub use changes::{Changes, Step};
-pub(crate) use parts::{Counts, Parts};
 pub use rows::Rows;
 pub use snapshot::Snapshot;
 pub(crate) use sorted::Sorted;
