@@ -4,6 +4,8 @@ use std::io::{self, Write};
 
 use serde_json::Value as Json;
 
+use crate::terminal::harmless;
+
 pub struct Answer {
     pub text: String,
     pub json: Json,
@@ -52,7 +54,7 @@ impl Answer {
     /// For a command that only lists, and so may stop with [`ReaderEnded`].
     pub fn print_item(&self, as_json: bool) -> anyhow::Result<()> {
         let line = if as_json { &self.json.to_string() } else { &self.text };
-        match writeln!(io::stdout(), "{line}") {
+        match writeln!(io::stdout(), "{}", harmless(line)) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(ReaderEnded.into()),
             written => Ok(written?),
         }

@@ -2,7 +2,7 @@
 
 // These take the place of the standard macros, which panic if standard error is closed or full.
 macro_rules! eprint {
-    ($($words:tt)*) => { drop(std::io::Write::write_fmt(&mut std::io::stderr(), format_args!($($words)*))) };
+    ($($words:tt)*) => { crate::write_error(&crate::terminal::harmless(&format!($($words)*))) };
 }
 macro_rules! eprintln {
     ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
@@ -19,6 +19,7 @@ mod key;
 mod operator;
 mod recovery;
 mod table;
+mod terminal;
 mod text;
 
 use std::process::ExitCode;
@@ -99,10 +100,14 @@ fn main() -> ExitCode {
         _ => ExitCode::FAILURE,
     };
     match error.downcast::<SqlError>() {
-        Ok(mistake) => eprint!("{:?}", miette::Report::new(mistake)),
+        Ok(mistake) => write_error(&format!("{:?}", miette::Report::new(mistake))),
         Err(error) => eprintln!("error: {error:#}"),
     }
     code
+}
+
+fn write_error(text: &str) {
+    drop(std::io::Write::write_all(&mut std::io::stderr(), text.as_bytes()));
 }
 
 fn serve(options: ServeOptions) -> anyhow::Result<()> {

@@ -42,7 +42,7 @@ pub use query::{Gathered, Query, QueryError};
 pub use read::{Bookmark, Changes, Rows, Snapshot, Step};
 pub use replica::Replica;
 pub use rows::{Generated, Generator, RowWrite};
-pub use slice::{Born, Member, SliceDelta, SliceName, SliceWatch, Slices};
+pub use slice::{Born, Member, SliceDelta, SliceHold, SliceName, SliceWatch, Slices};
 pub use sql::{SqlError, closest};
 pub use tally_kind::{Combine, TallyKind, TallyOp, TallyOpError};
 pub use upgrade::{Change, Clash, ViewSignature};

@@ -53,7 +53,7 @@ fn trail(shown: &Trail, depth: usize) -> String {
     let mut text = String::new();
     for reason in &shown.reasons {
         let mark = if reason.holds { '✓' } else { '✗' };
-        text += &format!("\n{}{mark} {}", "  ".repeat(depth), reason.text);
+        text += &format!("\n{}{mark} {}", "  ".repeat(depth), reason.text.replace('\n', "\\n"));
         for example in &reason.examples {
             let is_in = example.reasons.iter().all(|reason| reason.holds);
             let heading = if is_in { "one of them:" } else { "not among them:" };

@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, btree_map::Entry},
 };
 
-use driftwood_flow::{App, Claims, Key, RelationId, Replica, SliceWatch, Value};
+use driftwood_flow::{App, Claims, Key, RelationId, Replica, SliceHold, SliceWatch, Value};
 use driftwood_protocol::{Edge, Millis, ReadToken, Refusal, Status, device::DeviceError};
 
 use super::{Feed, feed::Streamed, inbox::Read};
@@ -126,6 +126,22 @@ impl Committed<'_> {
         let advice =
             "It is suspended until rows are deleted, or a file with a better key is applied";
         Err(Failure::new(ErrorCode::Conflict, format!("{join}. {advice}")))
+    }
+
+    /// Has `hold` keep the slice that has just been [opened](Self::open_for), if `relation` is sliced.
+    /// Otherwise those who wait would push each other's slices out, and each commit derive them again.
+    pub fn keep_open(
+        &mut self,
+        claims: &Claims,
+        relation: RelationId,
+        hold: &mut Option<SliceHold>,
+    ) -> Result<(), Failure> {
+        if self.replica().app().reads_claims(relation) && !hold.as_ref().is_some_and(SliceHold::is_live) {
+            let message = "this edge follows as many slices as it can; try another";
+            let held = self.edge.hold_slice(claims, relation);
+            *hold = Some(held.ok_or_else(|| Failure::new(ErrorCode::Overloaded, message))?);
+        }
+        Ok(())
     }
 
     /// A token for a read of `relation` under `key`, that also stands for the token `reached`.

@@ -72,7 +72,7 @@ pub(super) async fn threshold(
         reached: None,
     };
 
-    let app = service.app.clone();
+    let (app, mut hold) = (service.app.clone(), None);
     let reached = service.inbox.wait(move |committed| {
         if let Err(failure) = committed
             .check_current(&app, relation, &caller.role)
@@ -84,20 +84,19 @@ pub(super) async fn threshold(
         }
         let (replica, key) = (committed.replica(), &selection.prefix);
         let value = match kind {
-            Some(kind) => kind.value(replica.level(relation, key)),
-            None => {
-                let row = replica.read_for(&selection.claims, relation).with_prefix(key).next()?;
-                if until == Condition::Present { true.into() } else { row[place].clone() }
-            }
+            Some(kind) => Some(kind.value(replica.level(relation, key))),
+            None => (replica.read_for(&selection.claims, relation).with_prefix(key).next())
+                .map(|row| if until == Condition::Present { true.into() } else { row[place].clone() }),
         };
-        (holds(until, &value) && !committed.is_stale()).then(|| {
-            let mut picked = selection.pick(committed);
-            if picked.rows.is_empty() {
-                // A counter that was never written has no row, but reads 0.
-                picked.rows.push(Row::new([&selection.prefix[..], &[value]].concat()));
-            }
-            Ok(picked)
-        })
+        let Some(value) = value.filter(|it| holds(until, it) && !committed.is_stale()) else {
+            return committed.keep_open(&selection.claims, relation, &mut hold).err().map(Err);
+        };
+        let mut picked = selection.pick(committed);
+        if picked.rows.is_empty() {
+            // A counter that was never written has no row, but reads 0.
+            picked.rows.push(Row::new([&selection.prefix[..], &[value]].concat()));
+        }
+        Some(Ok(picked))
     });
     let waited = tokio::time::timeout(Duration::from_millis(timeout_ms.into()), reached);
     let outcome = tokio::select! {

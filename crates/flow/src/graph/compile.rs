@@ -11,7 +11,7 @@ use crate::{
     App, Claims, Derivation, Expr, Plan, Row,
     inputs::tallies::Tallies,
     operators::{
-        Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Meter, Padding, Top, Union,
+        AntiJoin, AntiJoinPlan, Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Meter, Padding, Top, Union,
     },
 };
 
@@ -143,8 +143,24 @@ impl Compiler<'_, Row> {
                 let inputs = [this.rows(left), this.monotone(plan, Self::rows)];
                 this.operator(Padding::new(left.width(this.app), right.width(this.app)), &inputs)
             }
+            _ if let Some(found) = AntiJoinPlan::find(plan, this.app) => this.anti_join(&found),
             _ => this.monotone(plan, Self::rows),
         })
+    }
+
+    fn anti_join(&mut self, plan: &AntiJoinPlan) -> NodeId {
+        // A holder is fed the narrowed side, and has no other.
+        let is_fed = self.graph.compiled.get(plan.right);
+        let is_fed = is_fed.is_some_and(|it| matches!(self.graph.nodes[it.0], Node::Source(_)));
+        let sides = [plan.left, if is_fed { plan.right } else { plan.whole_right }];
+        let inputs = [0, 1].map(|side| {
+            let node = self.rows(sides[side]);
+            self.metered(node, sides[side], plan.join.kept_expressions(side))
+        });
+        let join = Bounded::AntiJoin(AntiJoin::new(plan, self.app).into());
+        let node = self.bounded(join, plan.join, &inputs);
+        let bound = self.claims.map(|claims| plan.filter.with_claims(claims));
+        self.operator(Filter::new(bound.as_ref().unwrap_or(plan.filter)), &[node])
     }
 
     fn gate(&mut self, gate: GatePlan) -> NodeId {

@@ -1,8 +1,9 @@
 //! The operators, one a file. Each turns changes of its inputs into changes of its output.
 //!
 //! Map, filter, meter, join (which also intersects) and union are monotone, and work on rows and derivations alike.
-//! Distinct, fold, top, padding, lookup and gate are not, and work on rows, above a view's cut.
+//! Distinct, fold, top, padding, anti-join, lookup and gate are not, and work on rows, above a view's cut.
 
+mod anti_join;
 mod distinct;
 mod filter;
 mod fold;
@@ -15,6 +16,7 @@ mod padding;
 mod top;
 mod union;
 
+pub(crate) use anti_join::{AntiJoin, AntiJoinPlan};
 pub(crate) use distinct::Distinct;
 pub(crate) use filter::Filter;
 pub(crate) use fold::Fold;

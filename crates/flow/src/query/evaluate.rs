@@ -12,7 +12,7 @@ use crate::{
     Budget, Calendar, Expr, Key, Plan, RelationId, Row, SortKey, Value,
     budget::{Price, sorting_steps, text_bytes},
     graph::Tuple,
-    operators::Fold,
+    operators::{AntiJoinPlan, Fold},
     plan::Ranked,
 };
 
@@ -72,9 +72,9 @@ impl<'a> Evaluator<'a> {
                     rows.push(self.built(Row::concat(&row, &[value]))?);
                 }
             }
-            Plan::Product { .. } => rows = self.join(plan, &[], None)?,
+            Plan::Product { .. } => rows = self.join(plan, &[], None, true)?,
             Plan::Join { on, condition, .. } | Plan::LeftJoin { on, condition, .. } => {
-                rows = self.join(plan, on, condition.as_ref())?;
+                rows = self.join(plan, on, condition.as_ref(), true)?;
             }
             Plan::Union { left, right } => rows = [self.rows(left)?, self.rows(right)?].concat(),
             Plan::Intersect { left, right } => {
@@ -111,6 +111,10 @@ impl<'a> Evaluator<'a> {
             Plan::Scan(_) => (self.read(plan)?, None),
             Plan::Filter { condition, .. } if read_of(plan).is_some() => {
                 (self.read(plan)?, Some(condition))
+            }
+            _ if let Some(found) = AntiJoinPlan::find(plan, &self.query.app) => {
+                derived = self.join(found.join, found.on, found.condition, false)?;
+                (&derived[..], Some(found.filter))
             }
             Plan::Filter { input, condition } => {
                 derived = self.rows(input)?;
@@ -156,11 +160,13 @@ impl<'a> Evaluator<'a> {
         }
     }
 
+    /// Unless it `keeps_pairs`, it gives only the padded rows, and so stops at each row's first match.
     fn join(
         &mut self,
         plan: &Plan,
         on: &[(Expr, Expr)],
         condition: Option<&Expr>,
+        keeps_pairs: bool,
     ) -> Outcome<Vec<Row>> {
         let [left, right] = plan.inputs()[..] else { unreachable!("a join has two inputs") };
         let keys = <[Vec<Expr>; 2]>::from(on.iter().cloned().unzip());
@@ -177,15 +183,20 @@ impl<'a> Evaluator<'a> {
             (Vec::new(), vec![Value::Null; right.width(&self.query.app)]);
         for row in self.set(left)? {
             self.pay(&of_left, &row)?;
-            let before = rows.len();
+            let (mut is_matched, mut pair) = (false, row.to_vec());
             for partner in index.get(&Expr::eval_key(&keys[0], &row)).into_iter().flatten() {
-                let pair = Row::concat(&row, partner);
-                self.spend(pair.len() as u64, 0).and_then(|()| self.pay(&of_pair, &pair))?;
+                pair.truncate(row.len());
+                pair.extend_from_slice(partner);
+                self.spend(partner.len() as u64, 0).and_then(|()| self.pay(&of_pair, &pair))?;
                 if condition.is_none_or(|it| it.holds(&pair)) {
-                    rows.push(self.built(pair)?);
+                    is_matched = true;
+                    if !keeps_pairs {
+                        break;
+                    }
+                    rows.push(self.built(Row::concat(&row, partner))?);
                 }
             }
-            if matches!(plan, Plan::LeftJoin { .. }) && rows.len() == before {
+            if matches!(plan, Plan::LeftJoin { .. }) && !is_matched {
                 rows.push(self.built(Row::concat(&row, &nulls))?);
             }
         }

@@ -2,7 +2,7 @@
 
 use super::{Derived, Replica};
 use crate::{
-    Changes, Claims, LargeJoin, RelationId, Rows, SliceWatch, graph::Purpose, slice::SlicedView,
+    Changes, Claims, LargeJoin, RelationId, Rows, SliceHold, SliceWatch, graph::Purpose, slice::SlicedView,
 };
 
 impl Replica {
@@ -49,6 +49,13 @@ impl Replica {
     pub fn watch_slice(&mut self, claims: &Claims, view: RelationId) -> Option<SliceWatch> {
         let name = self.app().slice_name(view, claims);
         self.derived.sliced.get_mut(&view)?.watch(&name)
+    }
+
+    /// Keeps a slice that has just been opened from being closed, for one who will read it again and again.
+    /// None if it has not, or if too many rows of the view's slices are kept already.
+    pub fn hold_slice(&mut self, claims: &Claims, view: RelationId) -> Option<SliceHold> {
+        let name = self.app().slice_name(view, claims);
+        self.derived.sliced.get_mut(&view)?.hold(&name)
     }
 
     /// How a watched slice has changed from the last call of this until it was last opened, if at all.

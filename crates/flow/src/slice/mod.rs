@@ -16,7 +16,7 @@ mod selection;
 mod slices;
 
 pub(crate) use self::reading::SlicedView;
-pub use self::reading::{SliceName, SliceWatch};
+pub use self::reading::{SliceHold, SliceName, SliceWatch};
 pub(crate) use self::selection::{Selection, check, check_as_written};
 pub use self::slices::{Born, Member, SliceDelta, Slices};
 use crate::{App, Claim, Claims, RelationId, app::digest};

@@ -24,7 +24,7 @@ use crate::{
 
 /// Slices that nobody watches stay open, for their next pages, up to this weight for each view.
 const IDLE_WEIGHT_MAX: usize = 50_000;
-/// No more slices of a view are watched once those that are have this weight, about 400 MB.
+/// No more slices of a view are watched or held once those that are have this weight, about 400 MB.
 const WATCHED_WEIGHT_MAX: usize = 2_000_000;
 /// A slice weighs this, and one more for each of its rows and keys.
 const EMPTY_WEIGHT: usize = 200;
@@ -36,6 +36,10 @@ pub struct SliceName(pub(super) Vec<Vec<Value>>);
 /// Keeps a slice [watched](crate::Replica::watch_slice) until it is dropped.
 #[derive(Debug)]
 pub struct SliceWatch(Arc<()>);
+
+/// Keeps a slice [open](crate::Replica::hold_slice) until it is dropped. A slice may have many.
+#[derive(Debug)]
+pub struct SliceHold(Arc<()>);
 
 /// One sliced view, ready to be read.
 pub(crate) struct SlicedView {
@@ -72,11 +76,19 @@ struct OpenSlice {
     terms: Option<HashSet<Key>>,
     watches: Watches,
     watcher: Weak<()>,
+    holders: Weak<()>,
     last_use: u64,
 }
 
 impl SliceWatch {
     /// False once an upgrade, or another watch of the same slice, has ended it.
+    pub fn is_live(&self) -> bool {
+        Arc::weak_count(&self.0) > 0
+    }
+}
+
+impl SliceHold {
+    /// False once an upgrade has ended it.
     pub fn is_live(&self) -> bool {
         Arc::weak_count(&self.0) > 0
     }
@@ -99,7 +111,7 @@ impl SlicedView {
 
     /// The calendar has changed, so each open slice is built again when it is next read.
     pub fn outdate(&mut self) {
-        self.open.retain(|_, slice| slice.is_watched());
+        self.open.retain(|_, slice| slice.is_kept());
         self.open.values_mut().for_each(|slice| slice.terms = None);
     }
 
@@ -176,10 +188,7 @@ impl SlicedView {
 
     /// Starts to note the changes of an open slice. None if too many are watched.
     pub fn watch(&mut self, name: &SliceName) -> Option<SliceWatch> {
-        let watched = self.open.values().filter(|slice| slice.is_watched());
-        if watched.map(OpenSlice::weight).sum::<usize>() >= WATCHED_WEIGHT_MAX {
-            return None;
-        }
+        self.has_room_to_keep(name).then_some(())?;
         let (slice, watch) = (self.open.get_mut(name)?, Arc::new(()));
         (slice.watcher, slice.watches) = (Arc::downgrade(&watch), Watches::default());
         let form = Form::of(slice.view.read(self.view).as_ref());
@@ -187,14 +196,29 @@ impl SlicedView {
         Some(SliceWatch(watch))
     }
 
+    /// Keeps an open slice open. None if too many are kept.
+    pub fn hold(&mut self, name: &SliceName) -> Option<SliceHold> {
+        self.has_room_to_keep(name).then_some(())?;
+        let slice = self.open.get_mut(name)?;
+        let hold = slice.holders.upgrade().unwrap_or_default();
+        slice.holders = Arc::downgrade(&hold);
+        Some(SliceHold(hold))
+    }
+
+    fn has_room_to_keep(&self, name: &SliceName) -> bool {
+        let kept = self.open.values().filter(|slice| slice.is_kept());
+        self.open.get(name).is_some_and(OpenSlice::is_kept)
+            || kept.map(OpenSlice::weight).sum::<usize>() < WATCHED_WEIGHT_MAX
+    }
+
     pub fn take_changes(&mut self, name: &SliceName) -> Option<Changes> {
         let OpenSlice { watches, view, .. } = self.open.get_mut(name)?;
         watches.take(|relation| view.read(relation)).pop().map(|(_, changes)| changes)
     }
 
-    /// Closes the slices that nobody watches, but for the one read last and as many more as fit.
+    /// Closes the slices that nobody watches or holds, but for the one read last and as many more as fit.
     fn close_idle(&mut self) {
-        let idle = self.open.values().filter(|slice| !slice.is_watched());
+        let idle = self.open.values().filter(|slice| !slice.is_kept());
         let weights = BTreeMap::from_iter(idle.map(|slice| (slice.last_use, slice.weight())));
         let mut total = 0;
         let first_too_many = weights.into_iter().rev().skip(1).find(|(_, weight)| {
@@ -202,7 +226,7 @@ impl SlicedView {
             total > IDLE_WEIGHT_MAX
         });
         if let Some((too_old, _)) = first_too_many {
-            self.open.retain(|_, slice| slice.is_watched() || slice.last_use > too_old);
+            self.open.retain(|_, slice| slice.is_kept() || slice.last_use > too_old);
         }
     }
 }
@@ -220,6 +244,7 @@ impl OpenSlice {
             terms: None,
             watches: Watches::default(),
             watcher: Weak::new(),
+            holders: Weak::new(),
             last_use: 0,
         }
     }
@@ -230,11 +255,16 @@ impl OpenSlice {
         for (slice, sign) in [(&*self, Sign::Removed), (&fresh, Sign::Added)] {
             slice.view.read(view).inspect(|rows| watches.note_all(view, rows, sign));
         }
-        *self = Self { watches, watcher: take(&mut self.watcher), ..fresh };
+        let (watcher, holders) = (take(&mut self.watcher), take(&mut self.holders));
+        *self = Self { watches, watcher, holders, ..fresh };
     }
 
     fn is_watched(&self) -> bool {
         self.watcher.strong_count() > 0
+    }
+
+    fn is_kept(&self) -> bool {
+        self.is_watched() || self.holders.strong_count() > 0
     }
 
     fn weight(&self) -> usize {

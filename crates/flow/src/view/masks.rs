@@ -58,7 +58,9 @@ impl Mask {
         let mut mask = Self::default();
         for (column, domain) in carrier.domains(app).expect("it was checked").iter().enumerate() {
             let own = Vec::from_iter(uses.iter().filter(|it| reads(&it.expr, column)));
-            let is_shown = own.iter().any(|it| !it.is_part && shows(&it.expr, column));
+            let is_constant =
+                matches!(carrier, Plan::Map { columns, .. } if columns[column].columns().is_empty());
+            let is_shown = is_constant || own.iter().any(|it| !it.is_part && shows(&it.expr, column));
             let Some(ty) = domain.ty.filter(|_| !is_shown && !own.is_empty()) else { continue };
             let uses = Vec::from_iter(own.iter().map(|it| it.expr.clone()));
             let stand_ins = stand_ins(ty, &uses);

@@ -9,6 +9,7 @@ mod expressions;
 mod hostile;
 mod joins;
 mod limits_and_absence;
+mod masks;
 mod mistakes;
 mod new_files;
 mod one_off;

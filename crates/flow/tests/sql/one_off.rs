@@ -108,10 +108,22 @@ fn a_query_that_would_take_too_much_is_refused() {
         ("SELECT a.id, b.id AS other FROM items a JOIN items b ON b.id < 11", vec![]),
         ("SELECT id FROM items WHERE tag || $1 LIKE '%y%'", vec![long.clone()]),
         ("SELECT $1 FROM items", vec![long.clone()]),
+        (&format!("SELECT id AS {} FROM items", "a".repeat(5_000)), vec![]),
+        (
+            &format!("SELECT id FROM items WHERE 'x'{} LIKE $2", " || $1".repeat(20)),
+            vec!["a".repeat(1_000).as_str().into(), "%a_".repeat(300).as_str().into()],
+        ),
     ] {
         let answer = ask(&replica, sql, &parameters);
         assert!(matches!(answer, Err(QueryError::TooLarge { .. })), "{sql}");
     }
+}
+
+#[test]
+fn an_absence_is_found_without_building_every_pair() {
+    let sql = "SELECT id FROM items a WHERE id < 2500 AND NOT EXISTS \
+        (SELECT 1 FROM items b WHERE b.id < 2500 AND b.id / 5000 = a.id / 5000 AND b.id > a.id)";
+    assert_eq!(ask(&with_items(2_500), sql, &[]), Ok(vec![Row::new([2_499.into()])]));
 }
 
 #[test]

@@ -53,7 +53,7 @@ use clients::{Clients, Unjudged};
 use currency::Currency;
 pub use currency::Staleness;
 use driftwood_flow::{
-    App, Changes, Claims, Definition, Key, LargeJoin, RelationId, Replica, SliceWatch,
+    App, Changes, Claims, Definition, Key, LargeJoin, RelationId, Replica, SliceHold, SliceWatch,
 };
 use driftwood_lattice::{Lane, Lattice};
 use early::Early;
@@ -394,6 +394,11 @@ impl Edge {
     /// See [`Replica::watch_slice`].
     pub fn watch_slice(&mut self, claims: &Claims, view: RelationId) -> Option<SliceWatch> {
         self.state.edits.latest.watch_slice(claims, view)
+    }
+
+    /// See [`Replica::hold_slice`].
+    pub fn hold_slice(&mut self, claims: &Claims, view: RelationId) -> Option<SliceHold> {
+        self.state.edits.latest.hold_slice(claims, view)
     }
 
     /// See [`Replica::take_slice_changes`].

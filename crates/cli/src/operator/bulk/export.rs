@@ -1,7 +1,7 @@
 //! `driftwood export`: every row of a variable or a view. It holds one page at a time.
 
 use std::{
-    io::{self, BufWriter, Write},
+    io::{self, BufWriter, IsTerminal, Write},
     path::{Path, PathBuf},
 };
 
@@ -18,6 +18,7 @@ use crate::{
     answer::Answer,
     exporter,
     operator::{Connection, schema},
+    terminal::HarmlessLines,
     text::counted,
 };
 
@@ -53,7 +54,10 @@ pub fn run(Options { name, file, format, null, continuous, connection }: &Option
     let (relation, has_backslash_n) = (&relation, null.is_some());
     let csv = separator.map(|separator| csv::Writer { relation, separator, has_backslash_n });
     let Some(path) = file.as_deref().filter(|path| *path != Path::new("-")) else {
-        let outcome = export(&mut client, relation, csv, io::stdout().lock());
+        let outcome = match io::stdout().lock() {
+            out if out.is_terminal() => export(&mut client, relation, csv, HarmlessLines::new(out)),
+            out => export(&mut client, relation, csv, out),
+        };
         return outcome.map(drop).or_else(|error| match error.downcast_ref::<io::Error>() {
             // The reader has all that it wants, as with `| head`.
             Some(cause) if cause.kind() == io::ErrorKind::BrokenPipe => Ok(()),
