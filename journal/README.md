@@ -113,4 +113,5 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [slicing-views](slicing-views.md): where claims go in a plan, the index of slices, and what it costs
 - [releasing](releasing.md): a static command, an image with no base, the wheel, and naming a build
 - [compound-tallies](compound-tallies.md): several values, decimals, single assignment and distinct counts, as tallies that exist
+- [masks](masks.md): stand-ins for the values that a view hides above a left join
 - [limits-and-absence](limits-and-absence.md): what the holder of a top K or a left join is sent, and one-off queries

@@ -14,7 +14,11 @@ use foldhash::{HashMap, HashMapExt};
 use positions::Positions;
 use serde::Serialize;
 
-use crate::{Cell, Mark, Refusal, Update, WireError, cell::{CellList, Keys}, stored, wire};
+use crate::{
+    Cell, Mark, Refusal, Update, WireError,
+    cell::{CellList, Keys},
+    stored, wire,
+};
 
 /// A run of updates, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -136,7 +136,9 @@ impl Committed<'_> {
         relation: RelationId,
         hold: &mut Option<SliceHold>,
     ) -> Result<(), Failure> {
-        if self.replica().app().reads_claims(relation) && !hold.as_ref().is_some_and(SliceHold::is_live) {
+        if self.replica().app().reads_claims(relation)
+            && !hold.as_ref().is_some_and(SliceHold::is_live)
+        {
             let message = "this edge follows as many slices as it can; try another";
             let held = self.edge.hold_slice(claims, relation);
             *hold = Some(held.ok_or_else(|| Failure::new(ErrorCode::Overloaded, message))?);

@@ -265,8 +265,9 @@ fn look(
     }
     let rows = committed.replica().read_for(&subject.caller.claims, relation);
     let too_large = || {
-        let message =
-            format!("a snapshot may have {SNAPSHOT_ROWS_MAX} rows, and copy 256 MB; read this in pages");
+        let message = format!(
+            "a snapshot may have {SNAPSHOT_ROWS_MAX} rows, and copy 256 MB; read this in pages"
+        );
         Failure::new(ErrorCode::TooLarge, message)
     };
     if rows.len() > SNAPSHOT_ROWS_MAX {

@@ -85,8 +85,11 @@ pub(super) async fn threshold(
         let (replica, key) = (committed.replica(), &selection.prefix);
         let value = match kind {
             Some(kind) => Some(kind.value(replica.level(relation, key))),
-            None => (replica.read_for(&selection.claims, relation).with_prefix(key).next())
-                .map(|row| if until == Condition::Present { true.into() } else { row[place].clone() }),
+            None => {
+                (replica.read_for(&selection.claims, relation).with_prefix(key).next()).map(|row| {
+                    if until == Condition::Present { true.into() } else { row[place].clone() }
+                })
+            }
         };
         let Some(value) = value.filter(|it| holds(until, it) && !committed.is_stale()) else {
             return committed.keep_open(&selection.claims, relation, &mut hold).err().map(Err);

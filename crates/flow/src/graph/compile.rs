@@ -11,7 +11,8 @@ use crate::{
     App, Claims, Derivation, Expr, Plan, Row,
     inputs::tallies::Tallies,
     operators::{
-        AntiJoin, AntiJoinPlan, Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Meter, Padding, Top, Union,
+        AntiJoin, AntiJoinPlan, Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Meter,
+        Padding, Top, Union,
     },
 };
 

@@ -66,7 +66,8 @@ impl<'a> AntiJoinPlan<'a> {
             column.is_some_and(|at| !domains[at].nullable)
         };
         let whole_right = whole_right.as_ref().filter(|it| !it.reads_claims()).unwrap_or(right);
-        let found = Self { join, left, right, whole_right, on, condition: condition.as_ref(), filter };
+        let found =
+            Self { join, left, right, whole_right, on, condition: condition.as_ref(), filter };
         filter.conjuncts().into_iter().any(is_padded).then_some(found)
     }
 }
@@ -107,7 +108,8 @@ impl<T: Tuple> AntiJoin<T> {
             // In the order of the keys, since that of a hash map must reach no result.
             let changed = groups.iter_mut().filter(|_| was_suspended != *is_suspended);
             for Group { left, right, right_len } in BTreeMap::from_iter(changed).into_values() {
-                left.iter_mut().for_each(|(row, it)| settle((right, *right_len), row, it, &mut test));
+                left.iter_mut()
+                    .for_each(|(row, it)| settle((right, *right_len), row, it, &mut test));
             }
             return true;
         }
@@ -134,7 +136,11 @@ impl<T: Tuple> AntiJoin<T> {
     }
 
     /// Takes back the rows that go, and returns those that come.
-    fn index_left<'a>(&mut self, changes: &'a Batch<T>, output: &mut Batch<T>) -> Vec<(Key, &'a T)> {
+    fn index_left<'a>(
+        &mut self,
+        changes: &'a Batch<T>,
+        output: &mut Batch<T>,
+    ) -> Vec<(Key, &'a T)> {
         let mut new_rows = Vec::new();
         for (row, sign) in changes.iter() {
             let key = Expr::eval_key(&self.keys[0], row.row());
@@ -272,7 +278,8 @@ mod tests {
                 let pairs: usize = left.iter().map(|row| partners(row).len()).sum();
                 assert_eq!(join.is_suspended, condition.is_some() && pairs > 7);
                 let holds = |pair: &Row| condition.as_ref().is_none_or(|it| it.holds(pair));
-                let alone = left.iter().filter(|it| !join.is_suspended && !partners(it).iter().any(holds));
+                let alone =
+                    left.iter().filter(|it| !join.is_suspended && !partners(it).iter().any(holds));
                 assert_eq!(shown, alone.map(|it| (*it).clone()).collect());
             }
         }

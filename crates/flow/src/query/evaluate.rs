@@ -179,8 +179,7 @@ impl<'a> Evaluator<'a> {
             index.entry(Expr::eval_key(&keys[1], &row)).or_default().push(row);
         }
         index.retain(|key, _| !key.contains(&Value::Null));
-        let (mut rows, nulls) =
-            (Vec::new(), vec![Value::Null; right.width(&self.query.app)]);
+        let (mut rows, nulls) = (Vec::new(), vec![Value::Null; right.width(&self.query.app)]);
         for row in self.set(left)? {
             self.pay(&of_left, &row)?;
             let (mut is_matched, mut pair) = (false, row.to_vec());

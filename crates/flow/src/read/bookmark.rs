@@ -40,7 +40,9 @@ impl Rows<'_> {
             let Some(&(_, hash)) = hashes.iter().find(|(of, _)| *of == factor) else {
                 return short;
             };
-            let parts = rows.after(short.clone(), Row::new([])).map(|row| Row::new(row[..short.len()].to_vec()));
+            let parts = rows
+                .after(short.clone(), Row::new([]))
+                .map(|row| Row::new(row[..short.len()].to_vec()));
             // All up to the value that was cut is alike in a run of rows, and that value starts alike.
             let cut = short.iter().rposition(|value| *value != Value::Null).unwrap_or(0);
             let mut alike = parts.take_while(|part| starts_alike(part, &short, cut));

@@ -2,7 +2,8 @@
 
 use super::{Derived, Replica};
 use crate::{
-    Changes, Claims, LargeJoin, RelationId, Rows, SliceHold, SliceWatch, graph::Purpose, slice::SlicedView,
+    Changes, Claims, LargeJoin, RelationId, Rows, SliceHold, SliceWatch, graph::Purpose,
+    slice::SlicedView,
 };
 
 impl Replica {

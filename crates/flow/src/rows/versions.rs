@@ -62,7 +62,8 @@ pub(crate) fn stored<'a>(
     start: &[Value],
     prefix: &[Value],
 ) -> impl Iterator<Item = Row> + use<'a> {
-    let [first, prefix] = [start, prefix].map(|it| Key::new(it.iter().take(table.key_len).cloned()));
+    let [first, prefix] =
+        [start, prefix].map(|it| Key::new(it.iter().take(table.key_len).cloned()));
     let within = versions.starting_at(first).take_while(move |(key, _)| key.starts_with(&prefix));
     within.map(|(_, version)| version.row().clone())
 }

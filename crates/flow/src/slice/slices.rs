@@ -22,10 +22,10 @@ use super::{
     memberships::Memberships,
 };
 use crate::{
-    view::masks::Mask,
     App, Claims, Derivation, Expr, Key, Need, Plan, RelationId, Value,
     graph::{Batch, Sign},
     view::cut::{CarrierLookup, Cut},
+    view::masks::Mask,
 };
 
 /// Finds the slices of one view. See [`Replica::publish_slices`](crate::Replica::publish_slices).
@@ -122,9 +122,11 @@ impl Slices {
         let mut inputs = Vec::from_iter(selections.iter().map(|it| it.input.clone()));
         for (Selection { condition, columns, .. }, mask) in selections.into_iter().zip(masks) {
             slices.add_subqueries(app, &condition, &mut inputs);
-            slices
-                .carriers
-                .push(Carrier { columns, mask: mask.clone(), index: ClaimIndex::new(&condition, Vec::new()) });
+            slices.carriers.push(Carrier {
+                columns,
+                mask: mask.clone(),
+                index: ClaimIndex::new(&condition, Vec::new()),
+            });
         }
         let always = Expr::Literal(true.into());
         for (&tally, conditions) in &cut.whole_tallies {

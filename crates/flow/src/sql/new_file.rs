@@ -6,7 +6,10 @@
 use std::collections::BTreeMap;
 
 use super::{Fault, SqlError, locate, misread};
-use crate::{App, Grant, RelationId, Right, TallyKind, view::{cut::Cut, masks::Mask}};
+use crate::{
+    App, Grant, RelationId, Right, TallyKind,
+    view::{cut::Cut, masks::Mask},
+};
 
 const JOIN_TABLES: &str = "join only tables, and have a server keep them up to date";
 const BELOW_THE_JOIN: &str =
@@ -82,7 +85,8 @@ impl App {
         };
         let mut columns = Vec::new();
         for (carrier, mask) in cut.carriers.iter().zip(Mask::all_of(self, view, &cut)) {
-            let (names, is_secret) = (carrier.column_names(self), carrier.scanned().iter().any(is_hidden));
+            let (names, is_secret) =
+                (carrier.column_names(self), carrier.scanned().iter().any(is_hidden));
             columns.extend(mask.exposed.iter().filter(|_| is_secret).map(|&at| names[at].clone()));
         }
         columns

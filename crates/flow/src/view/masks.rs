@@ -58,15 +58,14 @@ impl Mask {
         let mut mask = Self::default();
         for (column, domain) in carrier.domains(app).expect("it was checked").iter().enumerate() {
             let own = Vec::from_iter(uses.iter().filter(|it| reads(&it.expr, column)));
-            let is_constant =
-                matches!(carrier, Plan::Map { columns, .. } if columns[column].columns().is_empty());
-            let is_shown = is_constant || own.iter().any(|it| !it.is_part && shows(&it.expr, column));
+            let is_constant = matches!(carrier, Plan::Map { columns, .. } if columns[column].columns().is_empty());
+            let is_shown =
+                is_constant || own.iter().any(|it| !it.is_part && shows(&it.expr, column));
             let Some(ty) = domain.ty.filter(|_| !is_shown && !own.is_empty()) else { continue };
             let uses = Vec::from_iter(own.iter().map(|it| it.expr.clone()));
             let stand_ins = stand_ins(ty, &uses);
-            let is_covered = |it: &&Use| {
-                !it.is_part && (ty == Type::Bool || is_covered(&it.expr, column, ty))
-            };
+            let is_covered =
+                |it: &&Use| !it.is_part && (ty == Type::Bool || is_covered(&it.expr, column, ty));
             let is_whole = own.iter().all(is_covered) && stand_ins.len() < STAND_INS_MAX;
             mask.exposed.extend((!is_whole).then_some(column));
             if (is_whole || uses.iter().any(has_case)) && !uses.iter().any(|it| shows(it, column)) {
@@ -117,7 +116,9 @@ fn descend(app: &App, plan: &Arc<Plan>, mut above: Vec<Use>, cut: &Cut, uses: &m
     let mut start = 0;
     match &**plan {
         Plan::Map { columns, .. } => above = columns.iter().map(whole).collect(),
-        Plan::Filter { condition, .. } => above.extend(condition.conjuncts().into_iter().map(whole)),
+        Plan::Filter { condition, .. } => {
+            above.extend(condition.conjuncts().into_iter().map(whole))
+        }
         Plan::Lookup { key, .. } => above.extend(key.iter().map(whole)),
         Plan::Join { left, on, condition, .. } | Plan::LeftJoin { left, on, condition, .. } => {
             let shifted = |key: &Expr| key.substitute(&|at| Expr::Column(left.width(app) + at));
@@ -146,7 +147,12 @@ fn every_column(app: &App, plan: &Plan) -> Vec<Use> {
 
 /// Notes the largest parts of a use that read only these `columns` of `plan`, as expressions over them.
 /// What is tested against a tally or the date is sent by design, and so counts as whole.
-fn note_parts(Use { expr, is_part }: &Use, columns: &Range<usize>, plan: &Plan, uses: &mut Vec<Use>) {
+fn note_parts(
+    Use { expr, is_part }: &Use,
+    columns: &Range<usize>,
+    plan: &Plan,
+    uses: &mut Vec<Use>,
+) {
     let (own, others): (Vec<_>, Vec<_>) =
         expr.columns().into_iter().partition(|at| columns.contains(at));
     if own.is_empty() {
@@ -203,7 +209,9 @@ fn is_covered(expr: &Expr, column: usize, ty: Type) -> bool {
     use Function::{Case, Coalesce, Concat, In, IsDistinct, NullIf};
     let is_with_constants = || {
         matches!(ty, Type::Int | Type::Text)
-            && expr.operands().all(|it| matches!(it, Expr::Column(at) if *at == column) || matches!(it, Expr::Literal(_)))
+            && expr.operands().all(|it| {
+                matches!(it, Expr::Column(at) if *at == column) || matches!(it, Expr::Literal(_))
+            })
     };
     match expr {
         _ if !reads(expr, column) || shows(expr, column) => true,

@@ -33,12 +33,7 @@ pub(super) struct Search<'a> {
 
 impl<'a> Search<'a> {
     pub fn new(replica: &'a Replica, claims: &'a Claims) -> Self {
-        Self {
-            replica,
-            claims,
-            is_in_subquery: false,
-budget: BUDGET,
-        }
+        Self { replica, claims, is_in_subquery: false, budget: BUDGET }
     }
 
     pub fn is_spent(&self) -> bool {

@@ -96,7 +96,8 @@ impl Replica {
             let plan = cut.carriers.get(*carrier).filter(|it| rows.fits(it.width(app)))?;
             // The holder has only stand-ins for hidden values, and must not be able to guess at them.
             let mask = &masks[*carrier];
-            let found = search.derive(plan, &rows.passed_down(|at| (!mask.hides(at)).then_some(at)))?;
+            let found =
+                search.derive(plan, &rows.passed_down(|at| (!mask.hides(at)).then_some(at)))?;
             carriers[*carrier].extend(found.iter().map(|it| it.derive(mask.apply(&it.row))));
         }
         let bounds = search.bounds(cut, &carriers, with_tallies)?;

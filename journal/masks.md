@@ -1,0 +1,22 @@
+# Masks above a left join
+
+**The problem.** An independent check found that `CASE WHEN is_listed THEN number END`, beside a `LEFT JOIN` of a table, sent its holder every unlisted number (`left-join-sends-a-column-that-the-view-masks`).
+A left join is above the cut, and the optimiser leaves all expressions above it.
+
+| Option | For | Against |
+|---|---|---|
+| Push one-sided expressions below the join | Hides every such expression | Each holder compiles the plan itself. A new plan is a new edition, so released applications would get no rows of any such view, even of `COALESCE(title, 'none')`. |
+| Refuse such a file | A few lines | Files in force go on leaking. |
+| Stop serving such a grant | Closes files in force | An upgrade stops harmless views, such as `price * quantity`. |
+| **Send a stand-in** | Released holders read it, and files in force are closed by upgrading the edges | Hides only what a constant can stand in for. |
+
+**Chosen.** Stand-ins, and a refusal of new files for the rest. For each column that the view does not show, the edge tries null, a plain value, and each constant that it is compared with and its successor.
+It sends the first for which every expression over that column gives the same. So a stand-in cannot change a view, whatever the expression. The random graphs and the comparison with SQLite run through it.
+
+**What it took.** A holder may have a row from an earlier edge beside its masked form. Operators count rows as bags, and nothing is masked under a fold or a top, so both give one row.
+An edition does not name what stands above the cut, so a later file could need a value that devices hold only a stand-in for. `apply` refuses that, unless the view is sliced, and so verified by checksums.
+A preview ignores hidden columns in what is asked of it, or a holder could guess at them.
+
+**Wrong guess.** That a key could be hidden by a hash on both sides. It has no secret, and an earlier edge's rows would not match a later one's.
+
+**Left.** The columns that `ON` sets equal are sent, as those of a tally's key are. A file in force still sends the inputs of an expression that no constant stands in for; `driftwood check` names them.
