@@ -13,6 +13,7 @@
 | `read-of-one-deleted-row-passes-over-all-the-others` | A walk ended only at a live row. | It ends with its prefix, and deleted keys cost steps. |
 | `one-query-with-like-holds-every-query-for-a-minute` | Text that was built inside an expression was free, and `LIKE` was one pass. | Each part that builds or matches text is priced. |
 | `waiting-thresholds-rebuild-their-slices-at-each-commit` | Only a stream kept a slice open. | A waiter holds its slice, within the bound on watched ones. |
+| `one-phones-rows-under-not-exists-stall-an-edge` | `NOT EXISTS` was a left join, and its right side was narrowed by another join. Each built every pair. | A semi-join keeps each row's least partner. An anti-join alone took the stall from 6 s to 3.7 s, since the edge also publishes the narrowed side. |
 | `why-prints-a-phones-escape-codes` | Only tables were cleaned. | All that the command prints is. |
 
 **Tests.** Those cases, and `a_query_that_would_take_too_much_is_refused`.
@@ -20,5 +21,7 @@
 **Rejected.** To refuse a batch that names a row twice: one that is on a disk must be worked through anyway, and a bound on unpacked bytes needs no SQL file.
 To bound a column's name at 63 bytes: 1,600 such names over 600 rows cost as much, and queries with longer ones worked. A deadline for queries: one replica would refuse what another answers.
 To charge a stream for its decoded copy: two listeners of a 40 MB table would have filled the buffers. With pointers, forty take 3 MB.
+
+**Left.** A view that merges by dots must send every pair, since a derivation may go only when a dot dies. So only views of device tables, which are verified by checksums, are published with one partner, and only if claims read no column of the left side beyond the key.
 
 **Cost.** A query of a device table that keeps over 160 MB of its columns is refused, as documented. Columns that it does not read are dropped. A return pays one pass over a batch's groups.

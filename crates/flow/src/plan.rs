@@ -1,5 +1,6 @@
 //! The operators that a view is made of. SQL and the typed API both compile to this.
 
+mod absence;
 mod build;
 mod display;
 mod grouping;
@@ -15,6 +16,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use serde::Serialize;
 
 pub(crate) use self::{
+    absence::AntiJoin,
     build::conjunction,
     display::MATCHED,
     grouping::{Measure, null_safe_key},

@@ -2,7 +2,7 @@
 //!
 //! Invariant: equal plans become one node, whichever views they are in.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use foldhash::HashMap;
 
@@ -11,9 +11,11 @@ use crate::{
     App, Claims, Derivation, Expr, Plan, Row,
     inputs::tallies::Tallies,
     operators::{
-        AntiJoin, AntiJoinPlan, Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Meter,
-        Padding, Top, Union,
+        Distinct, Filter, Fold, Gate, GatePlan, Join, Lookup, Map, Meter, Padding, SemiJoin, Top,
+        Union,
     },
+    plan::AntiJoin,
+    view::cut::columns_of_inputs,
 };
 
 /// Builds a [`Graph`]. Declare its sources first: compiling stops at them.
@@ -117,6 +119,39 @@ impl Compiler<'_, Derivation> {
     pub fn derivations(&mut self, plan: &Arc<Plan>) -> NodeId {
         self.shared(plan, |this| this.monotone(plan, Self::derivations))
     }
+
+    /// The same, but enough for the `wanted` columns: of a join whose one side only filters the other,
+    /// one pair for each row. A derivation may then go though none of its dots has died, as only a slice allows.
+    pub fn least_derivations(&mut self, plan: &Arc<Plan>, wanted: BTreeSet<usize>) -> NodeId {
+        match &**plan {
+            Plan::Map { input, columns } => {
+                let (_, wanted) = columns_of_inputs(self.app, plan, wanted).remove(0);
+                let node = self.least_derivations(input, wanted);
+                let node = self.metered(node, input, plan.kept_expressions(0));
+                self.operator(Map::new(columns), &[node])
+            }
+            Plan::Join { left, right, on, .. } => {
+                let width = left.width(self.app);
+                let is_known_without = |side: usize, at: usize| {
+                    let own =
+                        if side == 0 { (at < width).then_some(at) } else { at.checked_sub(width) };
+                    own.is_none_or(|own| {
+                        on.iter().any(|(a, b)| [a, b][side].as_column() == Some(own))
+                    })
+                };
+                let only_filters =
+                    |&side: &usize| wanted.iter().all(|&at| is_known_without(side, at));
+                let Some(inner) = (0..2).find(only_filters) else { return self.derivations(plan) };
+                let inputs = [(0, left), (1, right)].map(|(side, input)| {
+                    let node = self.derivations(input);
+                    self.metered(node, input, plan.kept_expressions(side))
+                });
+                let join = Bounded::SemiJoin(SemiJoin::of_pairs(plan, 1 - inner).into());
+                self.bounded(join, plan, &inputs)
+            }
+            _ => self.derivations(plan),
+        }
+    }
 }
 
 impl Compiler<'_, Row> {
@@ -144,12 +179,12 @@ impl Compiler<'_, Row> {
                 let inputs = [this.rows(left), this.monotone(plan, Self::rows)];
                 this.operator(Padding::new(left.width(this.app), right.width(this.app)), &inputs)
             }
-            _ if let Some(found) = AntiJoinPlan::find(plan, this.app) => this.anti_join(&found),
+            _ if let Some(found) = AntiJoin::find(plan, this.app) => this.anti_join(&found),
             _ => this.monotone(plan, Self::rows),
         })
     }
 
-    fn anti_join(&mut self, plan: &AntiJoinPlan) -> NodeId {
+    fn anti_join(&mut self, plan: &AntiJoin) -> NodeId {
         // A holder is fed the narrowed side, and has no other.
         let is_fed = self.graph.compiled.get(plan.right);
         let is_fed = is_fed.is_some_and(|it| matches!(self.graph.nodes[it.0], Node::Source(_)));
@@ -158,7 +193,8 @@ impl Compiler<'_, Row> {
             let node = self.rows(sides[side]);
             self.metered(node, sides[side], plan.join.kept_expressions(side))
         });
-        let join = Bounded::AntiJoin(AntiJoin::new(plan, self.app).into());
+        let join =
+            Bounded::SemiJoin(SemiJoin::of_padded(plan.join, plan.right.width(self.app)).into());
         let node = self.bounded(join, plan.join, &inputs);
         let bound = self.claims.map(|claims| plan.filter.with_claims(claims));
         self.operator(Filter::new(bound.as_ref().unwrap_or(plan.filter)), &[node])

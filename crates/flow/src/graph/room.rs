@@ -16,7 +16,7 @@ use std::sync::{
 use super::{Batch, Graph, Node, NodeId, Sign, Tuple};
 use crate::{
     Plan, Row, Value,
-    operators::{AntiJoin, Join, JoinSize, Meter},
+    operators::{Join, JoinSize, Meter, SemiJoin},
 };
 
 /// About a second's work, and memory that an edge of 1 GiB can spare for a view that devices hold.
@@ -59,7 +59,7 @@ pub(super) struct Share {
 /// An operator that can be suspended.
 pub(super) enum Bounded<T> {
     Join(Box<Join<T>>),
-    AntiJoin(Box<AntiJoin<T>>),
+    SemiJoin(Box<SemiJoin<T>>),
     Text(Meter<T>),
 }
 
@@ -152,7 +152,7 @@ impl<T: Tuple> Bounded<T> {
     fn run(&mut self, inputs: [&Batch<T>; 2], room: JoinSize, output: &mut Batch<T>) -> bool {
         match self {
             Self::Join(join) => join.run(inputs, room, output),
-            Self::AntiJoin(join) => join.run(inputs, room.pairs, output),
+            Self::SemiJoin(join) => join.run(inputs, room.pairs, output),
             Self::Text(meter) => meter.run(inputs[0], room.bytes, output),
         }
     }
@@ -160,7 +160,7 @@ impl<T: Tuple> Bounded<T> {
     pub fn is_suspended(&self) -> bool {
         match self {
             Self::Join(join) => join.is_suspended(),
-            Self::AntiJoin(join) => join.is_suspended,
+            Self::SemiJoin(join) => join.is_suspended,
             Self::Text(meter) => meter.is_suspended,
         }
     }
@@ -168,7 +168,7 @@ impl<T: Tuple> Bounded<T> {
     fn size(&self) -> JoinSize {
         match self {
             Self::Join(join) => join.size(),
-            Self::AntiJoin(join) => JoinSize { pairs: join.pairs, bytes: 0 },
+            Self::SemiJoin(join) => JoinSize { pairs: join.pairs, bytes: 0 },
             Self::Text(meter) => JoinSize { pairs: 0, bytes: meter.bytes },
         }
     }
@@ -230,7 +230,7 @@ impl<T: Tuple> BoundedJoin<T> {
     fn excess(&self, room: JoinSize) -> Excess {
         let rows = match &self.join {
             Bounded::Join(join) => join.rows(),
-            Bounded::AntiJoin(join) => join.rows,
+            Bounded::SemiJoin(join) => join.rows,
             Bounded::Text(meter) => [meter.rows, 0],
         };
         let (plan, is_text) = (self.plan.clone(), self.join.is_text());

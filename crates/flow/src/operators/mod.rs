@@ -1,9 +1,8 @@
 //! The operators, one a file. Each turns changes of its inputs into changes of its output.
 //!
 //! Map, filter, meter, join (which also intersects) and union are monotone, and work on rows and derivations alike.
-//! Distinct, fold, top, padding, anti-join, lookup and gate are not, and work on rows, above a view's cut.
+//! Distinct, fold, top, padding, semi-join, lookup and gate are not, and work on rows, above a view's cut.
 
-mod anti_join;
 mod distinct;
 mod filter;
 mod fold;
@@ -13,10 +12,10 @@ mod lookup;
 mod map;
 mod meter;
 mod padding;
+mod semi_join;
 mod top;
 mod union;
 
-pub(crate) use anti_join::{AntiJoin, AntiJoinPlan};
 pub(crate) use distinct::Distinct;
 pub(crate) use filter::Filter;
 pub(crate) use fold::Fold;
@@ -26,5 +25,6 @@ pub(crate) use lookup::Lookup;
 pub(crate) use map::Map;
 pub(crate) use meter::Meter;
 pub(crate) use padding::Padding;
+pub(crate) use semi_join::SemiJoin;
 pub(crate) use top::Top;
 pub(crate) use union::Union;

@@ -12,8 +12,8 @@ use crate::{
     Budget, Calendar, Expr, Key, Plan, RelationId, Row, SortKey, Value,
     budget::{Price, sorting_steps, text_bytes},
     graph::Tuple,
-    operators::{AntiJoinPlan, Fold},
-    plan::Ranked,
+    operators::Fold,
+    plan::{AntiJoin, Ranked},
 };
 
 const ANSWER_ROWS_MAX: u64 = 100_000;
@@ -112,7 +112,7 @@ impl<'a> Evaluator<'a> {
             Plan::Filter { condition, .. } if read_of(plan).is_some() => {
                 (self.read(plan)?, Some(condition))
             }
-            _ if let Some(found) = AntiJoinPlan::find(plan, &self.query.app) => {
+            _ if let Some(found) = AntiJoin::find(plan, &self.query.app) => {
                 derived = self.join(found.join, found.on, found.condition, false)?;
                 (&derived[..], Some(found.filter))
             }

@@ -3,7 +3,7 @@
 //! They may be in the last filter of a carrier, which the edge applies, or in a filter on the key of
 //! a tally, which both the edge and the holder do.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use super::branch::Branch;
 use crate::{
@@ -47,6 +47,11 @@ impl Selection {
                 Self { input: plan.clone(), condition: Expr::Literal(true.into()), columns: all() }
             }
         }
+    }
+
+    /// The columns of its input that it reads.
+    pub fn columns_read(&self) -> BTreeSet<usize> {
+        self.columns.iter().chain([&self.condition]).flat_map(Expr::columns).collect()
     }
 
     /// The condition as text, with its subqueries written out.

@@ -358,7 +358,7 @@ pub(crate) fn note_columns(
 }
 
 /// Each input of `plan`, with its columns that decide which rows `plan` has, and their `wanted` columns.
-pub(super) fn columns_of_inputs<'a>(
+pub(crate) fn columns_of_inputs<'a>(
     app: &App,
     plan: &'a Plan,
     mut wanted: BTreeSet<usize>,

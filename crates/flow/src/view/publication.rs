@@ -24,11 +24,13 @@ use super::{
     scanned::ScannedTally,
 };
 use crate::{
-    App, Catalog, Derivation, Expr, Key, Plan, Relation, RelationId, Row, SliceDelta, Slices,
-    Value, ViewState,
+    App, Catalog, Definition, Derivation, Expr, Key, Plan, Relation, RelationId, Row, SliceDelta,
+    Slices, Value, ViewState,
     graph::{Compiler, Excess, Graph, NodeId, Purpose, Sign, Tuple},
     inputs::tallies::{Rise, Tallies},
+    plan::AntiJoin,
     rows::versions::RowChange,
+    slice::Selection,
 };
 
 /// One published view.
@@ -109,6 +111,11 @@ impl Publication {
         let (slices, plans) =
             app.is_sliced(relation).then(|| Slices::new(app, &cut, &masks)).unzip();
         let plans = plans.as_ref().unwrap_or(&cut.carriers);
+        // One match is enough for `NOT EXISTS`, and a phone can write rows that make millions.
+        let is_only_sought = |carrier: &Arc<Plan>| {
+            matches!(&app[relation].definition, Definition::View(it) if AntiJoin::has_right(it, carrier, app))
+                && app.reads_device_table(relation)
+        };
         // Keys that claims choose among are all in the delta, since each may be in some slice.
         let scanned = |&tally| {
             let conditions =
@@ -117,7 +124,15 @@ impl Publication {
         };
         Self {
             scans: cut.columns_read(app).into_iter().map(scan).collect(),
-            carriers: plans.iter().map(|plan| compiler.derivations(plan)).collect(),
+            carriers: (plans.iter().enumerate())
+                .map(|(place, plan)| {
+                    match cut.carriers.get(place).filter(|it| is_only_sought(it)) {
+                        Some(carrier) => compiler
+                            .least_derivations(plan, Selection::of(carrier, app).columns_read()),
+                        None => compiler.derivations(plan),
+                    }
+                })
+                .collect(),
             masks,
             slices,
             graph: compiler.finish(),
