@@ -131,9 +131,12 @@ fn descend(app: &App, plan: &Arc<Plan>, mut above: Vec<Use>, cut: &Cut, uses: &m
         }
         Plan::Scan(_) | Plan::Product { .. } | Plan::Union { .. } => {}
     }
+    // What is tested against a tally, or against a device's own rows, is sent by design.
+    let is_local = |input: &&Arc<Plan>| input.variables().iter().all(|&id| app[id].is_local());
+    let is_join = !matches!(**plan, Plan::Lookup { .. }) && !inputs.iter().any(is_local);
     for input in inputs {
         let (columns, mut own) = (start..start + input.width(app), Vec::new());
-        above.iter().for_each(|it| note_parts(it, &columns, plan, &mut own));
+        above.iter().for_each(|it| note_parts(it, &columns, is_join, &mut own));
         descend(app, input, own, cut, uses);
         if !matches!(**plan, Plan::Union { .. } | Plan::Intersect { .. }) {
             start = columns.end;
@@ -145,12 +148,11 @@ fn every_column(app: &App, plan: &Plan) -> Vec<Use> {
     (0..plan.width(app)).map(|at| Use { expr: Expr::Column(at), is_part: false }).collect()
 }
 
-/// Notes the largest parts of a use that read only these `columns` of `plan`, as expressions over them.
-/// What is tested against a tally or the date is sent by design, and so counts as whole.
+/// Notes the largest parts of a use that read only these `columns`, as expressions over them.
 fn note_parts(
     Use { expr, is_part }: &Use,
     columns: &Range<usize>,
-    plan: &Plan,
+    is_join: bool,
     uses: &mut Vec<Use>,
 ) {
     let (own, others): (Vec<_>, Vec<_>) =
@@ -162,11 +164,11 @@ fn note_parts(
         let expr = expr.substitute(&|at| Expr::Column(at - columns.start));
         return uses.push(Use { expr, is_part: *is_part });
     }
-    let spans_a_join = !others.is_empty() && !matches!(plan, Plan::Lookup { .. });
+    let spans_a_join = is_join && !others.is_empty();
     for (place, operand) in expr.operands().enumerate() {
         let is_result = place == 0 && matches!(expr, Expr::Call(Function::Coalesce, _));
         let part = Use { expr: operand.clone(), is_part: *is_part || spans_a_join && !is_result };
-        note_parts(&part, columns, plan, uses);
+        note_parts(&part, columns, is_join, uses);
     }
 }
 

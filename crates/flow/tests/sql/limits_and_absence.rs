@@ -60,6 +60,10 @@ fn a_grant_must_ask_for_just_the_rows_that_the_view_would_not_show() {
             "SELECT id FROM products p WHERE NOT EXISTS (SELECT 1 FROM seen WHERE product = p.id)",
             "",
         ),
+        (
+            "SELECT id FROM products p WHERE NOT EXISTS (SELECT 1 FROM seen WHERE product = p.id AND n > category)",
+            "",
+        ),
     ] {
         let app = with_view(query);
         let found = app.unmatched(app.find("v").unwrap()).into_iter().map(|(_, name)| name);
