@@ -193,11 +193,8 @@ mod tests {
         let condition = Some(Expr::binary(BinaryOp::Le, Expr::Column(1), Expr::Column(3)));
         let mut join = Join::new(&Plan::Join { left: scan.clone(), right: scan, on, condition });
         let (mut sides, mut shown) = (<[BTreeSet<Row>; 2]>::default(), BTreeSet::new());
-        let (mut throws, mut outcomes) = (0_u64, BTreeSet::new());
-        let mut dice = |faces: u64| {
-            throws += 1;
-            xxhash_rust::xxh3::xxh3_64(&throws.to_le_bytes()) % faces
-        };
+        let mut outcomes = BTreeSet::new();
+        let mut dice = crate::operators::dice();
         for _ in 0..5_000 {
             let (mut inputs, mut output) = (<[Batch<Row>; 2]>::default(), Batch::default());
             for _ in 0..dice(8) {

@@ -79,11 +79,8 @@ mod tests {
     fn the_output_is_the_input_if_its_text_fits_and_else_nothing_whatever_came_before() {
         let twice = Expr::Call(Function::Concat, vec![Expr::Column(0), Expr::Column(0)]);
         let mut meter = Meter::new([&twice]).unwrap();
-        let (mut lengths, mut shown, mut throws) = (BTreeSet::new(), BTreeSet::new(), 0_u64);
-        let mut dice = |faces: u64| {
-            throws += 1;
-            xxhash_rust::xxh3::xxh3_64(&throws.to_le_bytes()) % faces
-        };
+        let (mut lengths, mut shown) = (BTreeSet::new(), BTreeSet::new());
+        let mut dice = crate::operators::dice();
         let row = |length: u64| Row::new(["x".repeat(length as usize).as_str().into()]);
         for _ in 0..2_000 {
             let (mut input, mut output) = (Batch::default(), Batch::default());

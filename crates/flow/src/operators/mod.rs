@@ -28,3 +28,13 @@ pub(crate) use padding::Padding;
 pub(crate) use semi_join::SemiJoin;
 pub(crate) use top::Top;
 pub(crate) use union::Union;
+
+/// Seeded throws of a die with so many faces.
+#[cfg(test)]
+fn dice() -> impl FnMut(u64) -> u64 {
+    let mut throws = 0_u64;
+    move |faces| {
+        throws += 1;
+        xxhash_rust::xxh3::xxh3_64(&throws.to_le_bytes()) % faces
+    }
+}

@@ -278,12 +278,8 @@ mod tests {
     }
 
     fn play(mut join: SemiJoin<Row>) {
-        let (mut sides, mut shown, mut throws) =
-            (<[Vec<Row>; 2]>::default(), BTreeSet::new(), 0_u64);
-        let mut dice = |faces: u64| {
-            throws += 1;
-            xxhash_rust::xxh3::xxh3_64(&throws.to_le_bytes()) % faces
-        };
+        let (mut sides, mut shown) = (<[Vec<Row>; 2]>::default(), BTreeSet::new());
+        let mut dice = crate::operators::dice();
         for _ in 0..5_000 {
             let (mut inputs, mut output) = (<[Batch<Row>; 2]>::default(), Batch::default());
             for _ in 0..dice(8) {
