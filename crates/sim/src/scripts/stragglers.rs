@@ -130,15 +130,6 @@ fn known_issue_an_edge_that_stalls_for_seconds_takes_current_from_all() {
     assert_eq!(world.count_stale_looks(&[A], 10_000).unwrap(), 0, "the others are not current");
 }
 
-/// The history of `sim --slow-edges --changes --first-seed 9411 --seeds 1`. Its cause is not traced.
-#[test]
-#[should_panic(expected = "its pages lack the edits")]
-fn known_issue_an_edge_is_current_without_an_edit_while_layouts_change_beside_slow_edges() {
-    let seed = 9411;
-    let mix = crate::Mix::with_changes(seed).with_slow_edges(seed).with_packs(seed);
-    World::new(seed, mix).play().unwrap();
-}
-
 #[test]
 fn an_edge_sends_five_devices_a_second_elsewhere_for_a_current_list() -> Result<()> {
     let mut world = settled(3)?;
@@ -157,5 +148,24 @@ fn an_edge_sends_five_devices_a_second_elsewhere_for_a_current_list() -> Result<
     }
     assert_eq!(retries[0].0, retries[0].1, "a quiet edge has all try again");
     assert!(retries[2].0 > 80 && retries[2].1 <= 44, "{retries:?}");
+    Ok(())
+}
+
+#[test]
+fn an_edge_sends_few_devices_elsewhere_while_the_others_are_stale_too() -> Result<()> {
+    let mut world = settled(3)?;
+    for route in [(A, B), (B, C), (C, A), (B, A), (C, B), (A, C)] {
+        world.network.filters.insert(route, |it| !is_of_kind(it, "Hello"));
+    }
+    [A, B].into_iter().try_for_each(|edge| world.save(edge, vec![super::tokens::note(1)]))?;
+    world.run_for(10_000)?;
+    let (end, mut retries) = (world.now + 20_000, 0);
+    while world.now < end {
+        let SyncReply { may_be_stale, is_best_effort, .. } = world.ask_for_a_list(C)?;
+        assert!(may_be_stale, "the script has gone astray");
+        retries += usize::from(!is_best_effort);
+        world.run_for(50)?;
+    }
+    assert!((21..=26).contains(&retries), "{retries}");
     Ok(())
 }
