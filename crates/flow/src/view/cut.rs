@@ -340,7 +340,7 @@ pub(crate) fn is_monotone(app: &App, plan: &Plan) -> bool {
 }
 
 /// Adds to `read` what decides which rows `plan` has, and their `wanted` columns.
-pub(super) fn note_columns(
+pub(crate) fn note_columns(
     app: &App,
     plan: &Plan,
     wanted: BTreeSet<usize>,
@@ -358,7 +358,7 @@ pub(super) fn note_columns(
 }
 
 /// Each input of `plan`, with its columns that decide which rows `plan` has, and their `wanted` columns.
-pub(super) fn columns_of_inputs<'a>(
+pub(crate) fn columns_of_inputs<'a>(
     app: &App,
     plan: &'a Plan,
     mut wanted: BTreeSet<usize>,
