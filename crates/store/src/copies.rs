@@ -1,8 +1,8 @@
 //! A second copy of one key space, on other sectors than the database. A device keeps its outbox so.
 //!
-//! Only a salvage reads it, and takes its entries for [strays](Strays): any may be old, or missing. So it
-//! is never synced, and no commit fails because of it.
-//! Cost: as much disk again as the space takes, and one small write after each commit that changes it.
+//! Only a salvage reads it, and takes its entries for [strays](Strays): any may be old, or missing. So no
+//! commit fails because of it. What a kill or a full disk has kept from it is added at the next open.
+//! Cost: as much disk again as the space takes, and a small write and an fsync after each commit that adds to it.
 
 use std::fs;
 use std::io::{self, Seek, SeekFrom, Write};
@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 
 use driftwood_protocol::device::Strays;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::folder;
 
 const FILE_NAME: &str = "driftwood.outbox";
 /// Each record begins so, and can thus be found behind a damaged one. A checksum of the rest follows, and then
@@ -31,8 +33,7 @@ pub(crate) struct Copies {
 impl Copies {
     pub(crate) fn open(folder: &Path, space: u8) -> Self {
         let path = folder.join(FILE_NAME);
-        let file = fs::File::options().write(true).open(&path).ok();
-        Self { space, path, file, last: None, uncommitted: Vec::new(), has_deleted: false }
+        Self { space, path, file: None, last: None, uncommitted: Vec::new(), has_deleted: false }
     }
 
     pub(crate) fn space(&self) -> u8 {
@@ -54,11 +55,12 @@ impl Copies {
     }
 
     pub(crate) fn commit(&mut self) {
-        for (key, value) in std::mem::take(&mut self.uncommitted) {
-            if self.append(key, &value).is_err() {
-                self.file = None;
-            }
+        let entries = std::mem::take(&mut self.uncommitted);
+        if entries.is_empty() {
+            return;
         }
+        let appended = entries.into_iter().try_for_each(|(key, value)| self.append(key, &value));
+        self.file.take_if(|file| appended.and_then(|()| file.sync_data()).is_err());
     }
 
     fn append(&mut self, key: Vec<u8>, value: &[u8]) -> io::Result<()> {
@@ -77,10 +79,18 @@ impl Copies {
 
     /// Leaves only these `records` in the file. It is overwritten in place, which needs no room.
     pub(crate) fn replace(&mut self, records: &[u8]) {
+        let before = fs::read(&self.path).ok();
         let file = fs::File::options().write(true).create(true).truncate(false).open(&self.path);
         let fill = |mut file: fs::File| {
-            file.write_all(records)?;
-            file.set_len(records.len() as u64).map(|()| file)
+            if before.as_deref() != Some(records) {
+                file.write_all(records)?;
+                file.set_len(records.len() as u64)?;
+                file.sync_data()?;
+            }
+            if before.is_none() {
+                self.path.parent().map_or(Ok(()), folder::sync)?;
+            }
+            io::Result::Ok(file)
         };
         (self.file, self.last, self.has_deleted) = (file.and_then(fill).ok(), None, false);
     }

@@ -40,7 +40,8 @@ impl Relation {
 }
 
 impl Column {
-    pub(crate) fn id(&self) -> ColumnId {
+    /// A hash of its whole declaration, under which its values are stored.
+    pub fn id(&self) -> ColumnId {
         ColumnId(digest(self) as u32)
     }
 }

@@ -13,7 +13,7 @@ use super::{
     DeviceError, Stage, Status, WriteId, allowance,
     days::Clock,
     grants::{self, Grant},
-    local_levels,
+    local_declarations, local_entries, local_levels,
     losses::Losses,
     own_levels::OwnLevel,
     record::DeviceRecord,
@@ -109,8 +109,10 @@ impl Device {
         disk: &mut dyn Storage,
     ) -> Result<Self, OpenError> {
         let stored = DeviceRecord::load(disk, &app, identity.subject())?;
+        local_declarations::check(disk, &app)?;
         let mut subscriptions = Subscriptions::open(app.clone(), &identity.claims_in_role(), disk)?;
         let recalled = OwnLevel::restore(disk, &app, &mut subscriptions)?;
+        local_entries::open(disk, &app);
         local_levels::restore(disk, subscriptions.holder_mut())?;
         let rows = OwnRows::load(disk, subscriptions.holder_mut())?;
         subscriptions.holder_mut().step();
@@ -174,7 +176,7 @@ impl Device {
         Ok(device)
     }
 
-    /// Call it after opening if the disk may have gone back though it is vouched for, as a browser's may.
+    /// Call it after opening if the disk may have gone back though it is vouched for.
     ///
     /// Until the device writes, each sync asks how its writer stands, so that it takes a fresh one if
     /// another copy has written on. If it writes first, that write gets a random tag. Whatever is then
@@ -285,6 +287,8 @@ impl Device {
             }
         }
         if is_change {
+            let is_local = grants.keys().any(|&it| self.app[it].is_local());
+            self.record.local_writes = self.record.local_writes.wrapping_add(is_local.into());
             self.note_blind(disk, blind);
             self.keep_rows(disk, rows);
             levels.retain(|(tally, key), _| {

@@ -9,7 +9,7 @@ use driftwood_flow::{App, Edit, Key, RelationId, RowWrite};
 use driftwood_lattice::Lattice;
 
 use crate::{
-    Caller, Cell, Refusal, Update,
+    Cell, Refusal, Update,
     cell::Group,
     edge::{State, edits::Edits, identity::RowTimes},
     wire,
@@ -21,24 +21,6 @@ const STEP: u64 = 1 << 24;
 /// Writes that were made apart may take a row past its limit, but no edge lets one grow past this.
 const MERGED_BYTES_MAX: usize = 16 * RowWrite::ROW_BYTES_MAX;
 
-/// The row write that `update` is, if it is one.
-pub(super) fn row_of(update: &Update, app: &App) -> Option<RowWrite> {
-    update.is_of_row(app).then(|| RowWrite::decode(update.cell.tally, &update.cell.key))?
-}
-
-/// Takes the row writes out of what a check claims, and returns those of keys that `caller` is sent.
-pub(super) fn take_visible_rows(
-    claimed: &mut Vec<Update>,
-    caller: &Caller,
-    state: &State,
-) -> Vec<Update> {
-    let app = &state.amendments.safe_version.app;
-    let is_sent = |row: RowWrite| {
-        app[row.table].accepts_key(&row.key)
-            && app.sends_key(&caller.claims.in_role(&caller.role), row.table, &row.key)
-    };
-    let rows = claimed.extract_if(.., |it| it.is_of_row(app));
-    rows.filter(|it| row_of(it, app).is_some_and(is_sent)).collect()
 }
 
 /// Whether a cell is no row write, or one whose columns and values `app` knows.
