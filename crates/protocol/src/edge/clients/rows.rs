@@ -21,8 +21,6 @@ const STEP: u64 = 1 << 24;
 /// Writes that were made apart may take a row past its limit, but no edge lets one grow past this.
 const MERGED_BYTES_MAX: usize = 16 * RowWrite::ROW_BYTES_MAX;
 
-}
-
 /// Whether a cell is no row write, or one whose columns and values `app` knows.
 pub(super) fn is_known(cell: &Cell, app: &App) -> bool {
     app.get(cell.tally).filter(|it| it.is_device_table()).is_none_or(|table| {
