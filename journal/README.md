@@ -54,6 +54,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [links](links.md), [tls](tls.md), [tokens](tokens.md), [client](client.md), [storage-layout](storage-layout.md), [storage-versions](storage-versions.md), [full-disk](full-disk.md)
 - [rotation](rotation.md): revoking subjects, and new keys with no restart
 - [write-policies](write-policies.md): which token and which policy judge a saved write, and when a refusal is final
+- [calls-without-a-keeper](calls-without-a-keeper.md): what a side of a split shows of a device's call, and why a sale waits
 - [ties](ties.md): adds that keep their order, and tokens that add up
 - [outside-issuers](outside-issuers.md): tokens of a login service, and where its keys come from
 - [dialling](dialling.md): slow name servers, dead addresses, proxies and a public certificate
@@ -65,6 +66,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 
 **In a game**
 - [sdks](sdks.md): events are fetched, never called back; and the library's size
+- [the-browsers-store](the-browsers-store.md): checksums, pages, a writer that a copied profile does not share, and tabs of two versions
 - [javascript](javascript.md): one sync loop without IO, tabs that share a device, and the size of the module
 
 **Speed**
@@ -114,4 +116,5 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [slicing-views](slicing-views.md): where claims go in a plan, the index of slices, and what it costs
 - [releasing](releasing.md): a static command, an image with no base, the wheel, and naming a build
 - [compound-tallies](compound-tallies.md): several values, decimals, single assignment and distinct counts, as tallies that exist
+- [masks](masks.md): stand-ins for the values that a view hides above a left join
 - [limits-and-absence](limits-and-absence.md): what the holder of a top K or a left join is sent, and one-off queries

@@ -316,6 +316,8 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`retire`, `replace` and a rollback dropped a webhook's waiting events](webhook-queues-were-not-counted-as-data.md)
 - [Webhooks stopped at midnight without a majority](webhooks-stopped-at-midnight-without-a-majority.md)
 - [What a phone keeps through lost files, copies, damage and roll-backs](what-a-phone-keeps.md)
+- [Devices in browsers](devices-in-browsers.md)
+- [Values that were changed, and damage that was not told](values-and-damage-in-silence.md)
 - [Phones that go back: restores, images, damage and refusals](phones-that-go-back.md)
 - [A phone forgets a refusal, and an erased slice's counts](what-a-phone-forgets.md)
 - [One `why` could use up an edge's memory](why-memory.md)
@@ -337,3 +339,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A busy webhook missed a row, and never retried another](webhook-missed-passing-rows.md)
 - [The schema hid who writes a table, and its generated defaults](schema-hid-writers-and-defaults.md)
 - [Commands left out what was at risk](commands-left-out-what-was-at-risk.md)
+- [An add counted twice, and calls showed in part](calls-entered-an-edge-by-several-paths.md)
+- [A device derived a view from the wrong rows, or did not derive it](device-chose-the-wrong-source-for-a-view.md)
+- [A phone that crossed a split took an edit for a removal](crossing-took-an-edit-for-a-removal.md)
+- [An application of `c662031f` was current on a view that it could not compile](old-game-was-current-on-its-own-definition.md)

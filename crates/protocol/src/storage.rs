@@ -173,6 +173,12 @@ pub enum OpenError {
     /// The folder belongs to something else.
     #[error("this folder holds the data of another {0}; use a folder of its own")]
     Foreign(&'static str),
+    /// A device has rows of this local table or tally, which its SQL file would no longer read.
+    #[error(
+        "this device has rows of the local `{0}` that the SQL file would hide, since it declares that otherwise; \
+         declare it as before, and give the new form another name"
+    )]
+    Redeclared(String),
     /// The edge is not one of the cluster's.
     #[error("the cluster has no edge {0}; edges are numbered from 0")]
     NoSuchSeat(EdgeId),

@@ -42,6 +42,8 @@ pub struct SyncWatch {
     board: Arc<Board>,
     /// The number of the first sync that is still of interest.
     wanted: Mutex<u64>,
+    /// What `first` has taken.
+    first: Mutex<Option<Result<SyncReport>>>,
 }
 
 pub(crate) struct Syncer {
@@ -73,6 +75,25 @@ impl SyncWatch {
         self.board.posted.wait(timeout_ms, || self.take())
     }
 
+    /// Waits until `poll` would give something, or for `timeout_ms`. It takes nothing.
+    pub fn wait(&self, timeout_ms: u32) {
+        _ = self.board.posted.wait(timeout_ms, || Ok(self.has_news().then_some(())));
+    }
+
+    /// As `poll`, but once it has given an outcome it gives the same again, to any caller.
+    pub fn first(&self, timeout_ms: u32) -> Result<Option<SyncReport>> {
+        self.board.posted.wait(timeout_ms, || {
+            if self.board.is_forked() {
+                return Err(Error::Forked.into());
+            }
+            let mut first = self.first.lock();
+            if first.is_none() {
+                *first = self.take().transpose();
+            }
+            first.clone().transpose()
+        })
+    }
+
     /// The next sync's report or error.
     pub async fn next(&self) -> Result<SyncReport> {
         self.board.posted.until(|| self.take()).await
@@ -80,6 +101,13 @@ impl SyncWatch {
 }
 
 impl SyncWatch {
+    fn has_news(&self) -> bool {
+        self.board.is_forked() || {
+            let (wanted, latest) = (self.wanted.lock(), self.board.latest.lock());
+            latest.number >= *wanted || latest.is_closed
+        }
+    }
+
     fn take(&self) -> Result<Option<SyncReport>> {
         if self.board.is_forked() {
             return Err(Error::Forked.into());
@@ -150,7 +178,7 @@ impl Syncer {
     }
 
     fn watch_from(&self, number: u64) -> SyncWatch {
-        SyncWatch { board: self.board.clone(), wanted: Mutex::new(number) }
+        SyncWatch { board: self.board.clone(), wanted: Mutex::new(number), first: Mutex::new(None) }
     }
 }
 

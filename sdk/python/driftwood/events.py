@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from types import SimpleNamespace
 from typing import NamedTuple
 
 from .driftwood_sdk import DriftwoodError
@@ -86,29 +87,60 @@ class Sync:
     """A sync that was asked for. It goes on whether or not anyone keeps this."""
 
     def __init__(self, watch):
-        self._outcomes = Stream(watch, lambda report: report, lambda error: True)
-        self._outcome = None
+        # Every poll gives the same outcome, so any number may wait for it.
+        self._outcomes = Stream(SimpleNamespace(poll=watch.first), lambda report: report, lambda error: True)
 
     def done(self, timeout=0):
         """Whether it has ended, or does within `timeout` seconds."""
-        self._outcome = self._outcome or self._outcomes.poll(timeout)
-        return self._outcome is not None
+        return self._outcomes.poll(timeout) is not None
 
     def result(self, timeout=None):
         """Waits for its SyncReport. Raises its DriftwoodError, or TimeoutError."""
-        if not self.done(timeout):
+        outcome = self._outcomes.poll(timeout)
+        if outcome is None:
             raise TimeoutError("the sync is still under way")
-        if isinstance(self._outcome, DriftwoodError):
-            raise self._outcome
-        return self._outcome
+        if isinstance(outcome, DriftwoodError):
+            raise outcome
+        return outcome
 
     def __await__(self):
-        if self._outcome is None:
-            try:
-                self._outcome = yield from self._outcomes.__anext__().__await__()
-            except StopAsyncIteration:
-                pass
+        try:
+            yield from self._outcomes.__anext__().__await__()
+        except StopAsyncIteration:
+            pass
         return self.result()
+
+
+class Changes:
+    """A listener, as a Stream's source. A signal is raised as the library returns, in place of what that has taken.
+
+    So after one it listens anew, which begins with a reset.
+    """
+
+    def __init__(self, listen, convert):
+        self._listen, self._convert, self._listener = listen, convert, listen()
+
+    def poll(self, timeout_ms):
+        try:
+            listener = self._listener = self._listener or self._listen()
+            found = listener.poll_pickled(timeout_ms)
+            return found and self._convert(found)
+        except DriftwoodError:
+            raise
+        except BaseException:
+            self._listener = None
+            raise
+
+
+class Outcomes:
+    """A watch of syncs, as a Stream's source. It takes nothing in the call that waits, which a signal may end."""
+
+    def __init__(self, watch):
+        self._watch = watch
+
+    def poll(self, timeout_ms):
+        self._watch.wait(timeout_ms)
+        return self._watch.poll(0)
 
 
 def _wait(source, timeout):

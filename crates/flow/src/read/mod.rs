@@ -5,6 +5,7 @@ mod census;
 mod changes;
 mod product;
 mod rows;
+mod snapshot;
 mod sorted;
 mod watches;
 
@@ -12,5 +13,6 @@ pub use bookmark::Bookmark;
 pub(crate) use census::{Census, hash_row};
 pub use changes::{Changes, Step};
 pub use rows::Rows;
+pub use snapshot::Snapshot;
 pub(crate) use sorted::Sorted;
 pub(crate) use watches::{Form, Watches};

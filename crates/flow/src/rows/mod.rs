@@ -12,11 +12,13 @@
 
 mod feed;
 mod generated;
+mod policies;
 pub(crate) mod versions;
 mod write;
 
 use driftwood_lattice::RowState;
 
+pub(crate) use self::{feed::condition_of_reads, policies::stays_within};
 pub use self::{
     generated::{Generated, Generator},
     write::RowWrite,
@@ -46,7 +48,8 @@ impl RelationId {
         Self(digest(&(self, "versions")) as u32)
     }
 
-    pub(crate) fn feed(self) -> Self {
+    /// The feed of the device table with this id, whether or not an application has it.
+    pub fn feed(self) -> Self {
         Self(digest(&(self, "feed")) as u32)
     }
 }

@@ -13,6 +13,7 @@ use serde::Serialize;
 use super::{
     cut::{CarrierLookup, Cut},
     factors::Factors,
+    masks::Mask,
 };
 use crate::{App, Column, Definition, Expr, Plan, RelationId, app::digest};
 
@@ -48,6 +49,12 @@ impl App {
         matches!(&self[relation].definition, Definition::View(it) if it.has_top_or_left_join())
     }
 
+    /// Whether a game of `c662031f` cannot compile `relation` from this file. It would read what it is sent by its own
+    /// definition, which may have the same edition.
+    pub fn is_unknown_to_c662031f(&self, relation: RelationId) -> bool {
+        self.later_views.contains(&relation)
+    }
+
     /// Whether it sends the same for `relation` as `other` does, which has that relation.
     ///
     /// An edition does not name the limits of a gate that stands on another or has a factor, nor whether only a maximum is sent. Rows and bounds are true
@@ -55,7 +62,7 @@ impl App {
     pub fn publishes_alike(&self, other: &Self, relation: RelationId) -> bool {
         let lookups = |app| {
             let cut = Cut::of(app, relation);
-            digest(&(cut.lookups, cut.rankings))
+            digest(&(Mask::all_of(app, relation, &cut), cut.lookups, cut.rankings))
         };
         self.has_edition(other.edition(relation)) && lookups(self) == lookups(other)
     }

@@ -325,7 +325,8 @@ impl Device {
     /// A right that a new token or a new version has lost must not get the rest refused too.
     pub(super) fn readable(&self) -> Vec<RelationId> {
         let app = self.subscriptions.followed();
-        self.subscribed().filter(|&relation| app.may_read(&self.identity.role, relation)).collect()
+        let held = self.subscriptions.relations();
+        held.filter(|&relation| app.may_read(&self.identity.role, relation)).collect()
     }
 
     /// What keeps this device from being current at any edge with the version that it follows.
@@ -659,6 +660,7 @@ impl Device {
                         && !session.is_edge_behind;
                     session.unchecked.iter().for_each(|keys| keys.save(disk));
                     self.losses.epoch = (is_whole && *epoch == reply.epoch).then_some(*epoch);
+                    self.note_missed(disk, super::sharing::Missed::Check);
                     session.checking = Checking::Held;
                 }
             }
@@ -699,6 +701,7 @@ impl Device {
         }
         let checked = self.tallies_read();
         self.subscriptions.follow(disk, file, version);
+        self.fetch_inputs(disk);
         // An edge judges claims only of the tallies that the role reads, so a check has passed over these.
         if checked
             .is_some_and(|checked| !self.tallies_read().is_some_and(|it| it.is_subset(&checked)))

@@ -16,7 +16,6 @@ use super::{
     delivery::{Delivery, Reflection, Visibility},
     lookup::Lookup,
     pace::{Pace, Price, excess_ms},
-    rows::TakenRows,
     tied,
 };
 use crate::{
@@ -37,12 +36,12 @@ pub(super) struct OpenSync {
     /// How many uploads are [held](super::unjudged) in place of those.
     held: usize,
     declined: Vec<Declined>,
-    /// Each with the place of its upload.
-    rows: Vec<(usize, TakenRows)>,
     pub lookups: Vec<Lookup>,
     account: AccountId,
     downloads: Vec<download::Request>,
     takes_packs: bool,
+    /// The device is of release `c662031f`.
+    is_of_first_release: bool,
     relay: RelayRequest,
     relay_account: AccountId,
     /// To the relay's question.
@@ -114,7 +113,7 @@ impl OpenSync {
         for it in admitted.drain(..held) {
             state.unjudged.hold(&it, &rights, &state.amendments.charter, io);
         }
-        let mut batches = Vec::from_iter(admitted.into_iter().map(|it| (it.batch, it.updates)));
+        let batches = Vec::from_iter(admitted.into_iter().map(|it| (it.batch, it.updates)));
         let check = request.check.zip(claimed).map(|(check, claimed)| {
             OpenCheck::start(*check, &claimed, caller, pace.debts, state, io)
         });
@@ -123,7 +122,8 @@ impl OpenSync {
             batches.len() == 1 && !batches[0].0.is_note() && !request.downloads.is_empty();
         let is_sole = is_sole && request.unreflected.is_empty();
         let reflection = if is_sole { Reflection::Published } else { Reflection::SafeCounts };
-        if !request.sdk.features.has(Feature::NarrowTalliesV1) {
+        let is_of_first_release = !request.sdk.features.has(Feature::NarrowTalliesV1);
+        if is_of_first_release {
             let app = &state.amendments.safe_version.app;
             let asked = request.downloads.iter().map(|it| it.relation);
             let served = asked.filter(|&id| app.may_read(&caller.role, id));
@@ -153,10 +153,6 @@ impl OpenSync {
         let notes = withdrawals.map(|it| (Ledgers::note_up_to(it.0.id), Updates::default()));
         let notes = Vec::from_iter(notes);
         let note_count = notes.len();
-        let take_rows = |(place, (batch, updates)): (_, &mut (_, _))| {
-            Some((place, TakenRows::take(batch, updates, state, io)?))
-        };
-        let rows = batches.iter_mut().enumerate().filter_map(take_rows).collect();
         let start = |(batch, updates)| Delivery::start(batch, &updates, reflection, state, io);
         let mut deliveries = Vec::from_iter(notes.into_iter().chain(batches).map(start));
         deliveries.rotate_left(note_count);
@@ -165,11 +161,11 @@ impl OpenSync {
             prices,
             held,
             declined,
-            rows,
             lookups,
             account: AccountId::of(caller, Account::Writes),
             downloads: request.downloads,
             takes_packs: request.takes_packs,
+            is_of_first_release,
             relay,
             relay_account: AccountId::of(caller, Account::Relays),
             answer: Bytes::new(),
@@ -202,14 +198,12 @@ impl OpenSync {
             return false;
         }
         let is_hopeless = |it: &Delivery| hears_no_member && it.awaits_only_confirmation();
-        let has_rows = |(place, rows): &(usize, TakenRows)| {
-            rows.are_published(&state.edits)
-                || self.deliveries[*place].is_unanswered(&state.ledgers)
-        };
+        let has_rows =
+            |it: &Delivery| it.are_rows_published(state) || it.is_unanswered(&state.ledgers);
         self.deliveries
             .iter()
             .all(|delivery| delivery.is_published(&state.ledgers) || is_hopeless(delivery))
-            && (hears_no_member || self.rows.iter().all(has_rows))
+            && (hears_no_member || self.deliveries.iter().all(has_rows))
             && !self.lookups.iter().any(Lookup::is_waiting)
             && self.check.as_ref().is_none_or(OpenCheck::is_ready)
             && (self.patient_until <= now || self.coverage(state) != Coverage::Lacking)
@@ -312,7 +306,6 @@ impl OpenSync {
         state: &mut State,
         io: &mut Io,
     ) -> Vec<Bytes> {
-        self.deliveries.iter().for_each(|it| it.show_levels(state, io));
         let relay = if has_lists { self.relay(state, io) } else { RelayReply::default() };
         let wants_edits = matches!(relay.coverage, Coverage::Wants(_));
         let is_ahead = relay.coverage == Coverage::Lacking;
@@ -373,6 +366,7 @@ impl OpenSync {
             let is_sliced = app.is_sliced(download.relation);
             let is_served = app.get(download.relation).is_some()
                 && app.may_read(&self.role, download.relation)
+                && !(self.is_of_first_release && app.is_unknown_to_c662031f(download.relation))
                 && !wants_edits
                 && (takes_removals || !safe.has_diverged(download));
             let piece = match app.has_edition(download.edition()) {
@@ -393,7 +387,7 @@ impl OpenSync {
         };
         let pieces = downloads.map(answer).collect();
         reply.lacks_own_updates |= has_lists && self.has_uncounted_news(state, io);
-        reply.lacks_own_updates |= self.rows.iter().any(|it| !it.1.are_published(&state.edits));
+        reply.lacks_own_updates |= !self.deliveries.iter().all(|it| it.are_rows_published(state));
         reply.encode(pieces)
     }
 

@@ -10,6 +10,7 @@ use driftwood_flow::{Catalog, Edit, Key, Limits, RelationId, TallyKind, TallyOp}
 use driftwood_lattice::{Dot, DotSet, Lane, Lattice, Level};
 
 use super::{
+    calls,
     delivery::{Delivery, Reflection},
     pace::{Pace, Price},
     reach,
@@ -340,6 +341,7 @@ impl OpenWrite {
         }
         let edit = stamp.edit.as_ref().map(|bytes| state.edits.decode(bytes)).transpose()?;
         let updates = stamp.batch.as_deref().map(Batch::updates).transpose()?.unwrap_or_default();
+        calls::name_rescued(&mut stamp, &updates, &state.edits.vocabulary);
         // A seal's summary tells whether it has counted, unless a total that is above the summary may have it.
         if let Some(batch) = &stamp.batch
             && !state.ledgers.runs_under_seal(batch.id, &updates, &mut state.tree.cells).is_empty()
@@ -388,12 +390,15 @@ impl OpenWrite {
             }
         }
         let amounts = add.as_ref().filter(|_| updates.cells().len() <= ReadToken::LEVELS_MAX);
-        let amounts = amounts.map(|it| it.sums(&updates, &state.tree)).unwrap_or_default();
+        let amounts = amounts.map(|it| it.sums(&state.tree)).unwrap_or_default();
         let delivery = stamp
             .batch
             .map(|batch| Delivery::start(*batch, &updates, Reflection::Counts, state, io));
+        // A device's batch, which `rescue` has brought. Its adds must not show without its rows.
+        add.take_if(|_| delivery.iter().any(Delivery::has_rows_for_keepers));
         // This edge has reached the token, though another that has sent it the same stamp may not have.
-        delivery.iter().for_each(|it| state.ledgers.count_waiting(it.id, &mut state.tree, io));
+        let of_servers = delivery.iter().filter(|it| it.id.digest.is_none());
+        of_servers.for_each(|it| state.ledgers.count_waiting(it.id, &mut state.tree, io));
         let batches_before = if delivery.is_some() { state.ledgers.progress().0 } else { 0 };
         let mut write = Self {
             delivery,
