@@ -99,8 +99,7 @@ impl Feed {
 
     pub fn record(&mut self, changes: &Changes) {
         if changes.is_break() {
-            let (slice_watch, taps) = (self.slice_watch.take(), std::mem::take(&mut self.taps));
-            *self = Self { slice_watch, taps, ..Self::new(self.is_late) };
+            *self = Self { slice_watch: self.slice_watch.take(), ..Self::new(self.is_late) };
         } else {
             self.taps.record(changes);
             self.push(changes.removed(), changes.added());

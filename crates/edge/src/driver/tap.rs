@@ -3,7 +3,7 @@
 //! A stream that falls behind its [feed](super::feed) starts again from a snapshot. A webhook must also post
 //! the rows that came and went meanwhile, so it keeps them here.
 
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use driftwood_flow::{Changes, Row};
 
@@ -20,11 +20,17 @@ pub(crate) struct Entered {
     weight_bytes: usize,
     /// A row for which there was no room may have left the view again.
     pub has_gap: bool,
+    /// The view has become another, so no more rows come here.
+    is_cut: bool,
 }
 
 impl Tap {
+    pub fn is_cut(&self) -> bool {
+        lock(&self.0).is_cut
+    }
+
     pub fn take(&self) -> Entered {
-        std::mem::take(&mut self.0.lock().expect("nothing panics under this lock"))
+        std::mem::take(&mut lock(&self.0))
     }
 }
 
@@ -42,10 +48,19 @@ impl Taps {
 
     pub fn record(&self, changes: &Changes) {
         for tap in self.0.iter().filter_map(Weak::upgrade) {
-            let mut entered = tap.lock().expect("nothing panics under this lock");
-            entered.record(changes.removed().next().is_some(), changes.added());
+            lock(&tap).record(changes.removed().next().is_some(), changes.added());
         }
     }
+}
+
+impl Drop for Taps {
+    fn drop(&mut self) {
+        self.0.iter().filter_map(Weak::upgrade).for_each(|tap| lock(&tap).is_cut = true);
+    }
+}
+
+fn lock(tap: &Mutex<Entered>) -> MutexGuard<'_, Entered> {
+    tap.lock().expect("nothing panics under this lock")
 }
 
 impl Entered {

@@ -14,7 +14,11 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use super::{
-    Hook, POLL, event::Event, lock, name_of, now_s, queue::QueueError, receiver::Receiver,
+    Hook, POLL,
+    event::Event,
+    lock, name_of, now_s,
+    queue::{QueueError, Waiting},
+    receiver::Receiver,
 };
 
 /// How long a sender waits for each one that is ahead of it.
@@ -30,18 +34,13 @@ pub(super) async fn deliver(hook: &Hook, rank: usize) -> Result<Infallible, Queu
     let mut receiver = Receiver::new(hook.webhook.clone());
     let (mut idle_at, mut told_at, mut backoff) = (Instant::now(), Instant::now(), Duration::ZERO);
     let (mut told, mut has_failed) = (0, false);
-    let mut retry_at = Instant::now();
+    let mut retries = Retries { reached: None, due_at: Instant::now(), pause: BACKOFF_MIN };
     loop {
         // A receiver that is failing gets one request at a time.
         let count = if backoff.is_zero() { REQUESTS_AT_ONCE } else { 1 };
         let mut waiting = hook.with_queue(move |queue| queue.next(count, has_failed)).await?;
-        // New events come first, and may never stop coming. So now and then failed ones get half the places.
-        let are_all_new = waiting.iter().all(|it| it.failures == 0);
-        if are_all_new && waiting.len() == REQUESTS_AT_ONCE as usize && retry_at <= Instant::now() {
-            let failed = hook.with_queue(|queue| queue.failed(REQUESTS_AT_ONCE / 2)).await?;
-            let doublings = failed.first().map_or(0, |it| it.failures.min(5));
-            retry_at = Instant::now() + (BACKOFF_MIN * (1 << doublings)).min(BACKOFF_MAX);
-            waiting.splice(waiting.len() - failed.len().., failed);
+        if backoff.is_zero() && waiting.iter().any(|it| it.failures == 0) {
+            retries.mix_into(&mut waiting, hook).await?;
         }
         if waiting.is_empty() {
             (idle_at, backoff, has_failed) = (Instant::now(), Duration::ZERO, false);
@@ -79,6 +78,45 @@ pub(super) async fn deliver(hook: &Hook, rank: usize) -> Result<Infallible, Queu
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
             }
         }
+    }
+}
+
+/// New events come first, and may never stop coming. So the failed ones are passed over in turn, beside those.
+struct Retries {
+    /// The failures and the position that the present pass has come down to.
+    reached: Option<(i64, i64)>,
+    due_at: Instant,
+    /// Between passes. It grows for as long as any event is left.
+    pause: Duration,
+}
+
+impl Retries {
+    /// Gives failed events up to half of the places.
+    async fn mix_into(
+        &mut self,
+        waiting: &mut Vec<Waiting>,
+        hook: &Hook,
+    ) -> Result<(), QueueError> {
+        if Instant::now() < self.due_at {
+            return Ok(());
+        }
+        let bound = self.reached.unwrap_or((i64::MAX, 0));
+        let failed =
+            hook.with_queue(move |it| it.failed_below(bound, REQUESTS_AT_ONCE / 2)).await?;
+        let Some(last) = failed.last() else {
+            self.pause = if self.reached.is_none() {
+                BACKOFF_MIN
+            } else {
+                (self.pause * 2).min(BACKOFF_MAX / 2)
+            };
+            (self.reached, self.due_at) = (None, Instant::now() + self.pause);
+            return Ok(());
+        };
+        self.reached = Some((last.failures, last.position));
+        waiting.retain(|it| it.failures == 0);
+        waiting.truncate(REQUESTS_AT_ONCE as usize - failed.len());
+        waiting.extend(failed);
+        Ok(())
     }
 }
 

@@ -219,20 +219,25 @@ impl Queue {
             }
             false => "ORDER BY failures, position",
         };
-        self.waiting(order, count)
+        self.waiting(order, [count])
     }
 
-    /// Of the events that have failed, those that have failed least.
-    pub fn failed(&self, count: u32) -> Result<Vec<Waiting>> {
-        self.waiting("AND failures > 0 ORDER BY failures, position", count)
+    /// The failed events below some failures and position, from there down. One that fails again moves up.
+    pub fn failed_below(
+        &self,
+        (failures, position): (i64, i64),
+        count: u32,
+    ) -> Result<Vec<Waiting>> {
+        let order = "AND failures > 0 AND (failures, position) < (?, ?) ORDER BY failures DESC, position DESC";
+        self.waiting(order, (failures, position, count))
     }
 
-    fn waiting(&self, order: &str, count: u32) -> Result<Vec<Waiting>> {
+    fn waiting(&self, order: &str, parameters: impl rusqlite::Params) -> Result<Vec<Waiting>> {
         let sql = format!(
             "SELECT position, key, body, failures FROM events WHERE body IS NOT NULL {order} LIMIT ?"
         );
         let mut select = self.database.prepare_cached(&sql)?;
-        let waiting = select.query_and_then([count], |row| {
+        let waiting = select.query_and_then(parameters, |row| {
             let event = self.check(row.get(1)?, row.get(2)?)?;
             Ok(Waiting { position: row.get(0)?, failures: row.get(3)?, event })
         })?;

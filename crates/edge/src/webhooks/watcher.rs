@@ -92,7 +92,7 @@ pub(crate) fn find_view(app: &App, name: &str) -> Result<RelationId, Failure> {
 }
 
 pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, QueueError> {
-    let (mut cursor, mut since) = (None, None);
+    let (mut cursor, mut since, mut early_look) = (None, None, None);
     // The date of the last look, and since when the dates have not been agreed.
     let (mut shown, mut unagreed_at) = (None, None);
     loop {
@@ -102,9 +102,10 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
             !it.as_ref().is_ok_and(|it| Some(it.cursor) == cursor && unagreed_at.is_none())
         };
         // After a failure it reads instead, since clients may have taken every place to wait in.
-        let found = match hook.is_watching.load(Relaxed) {
-            true => inbox.wait(move |it| Some(look(it)).filter(is_news)).await.flatten(),
-            false => inbox.read(look).await,
+        let found = match (early_look.take(), hook.is_watching.load(Relaxed)) {
+            (Some(early), _) => Ok(early),
+            (None, true) => inbox.wait(move |it| Some(look(it)).filter(is_news)).await.flatten(),
+            (None, false) => inbox.read(look).await,
         };
         hook.is_watching.store(found.is_ok(), Relaxed);
         let look = match found {
@@ -136,7 +137,13 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
         // Without a cursor, what came since the last look is void, or is in a gap that has been noted.
         let earlier = since.replace(look.since.clone()).filter(|_| cursor.is_some());
         cursor = Some(look.cursor);
-        let has_room = dating == Dating::Wrong || record(hook, look, earlier).await?;
+        let watching = look_when_cut(hook, inbox, look.since.tap.clone(), &mut early_look);
+        let has_room = dating == Dating::Wrong
+            || tokio::select! {
+                biased;
+                has_room = record(hook, look, earlier) => has_room?,
+                never = watching => match never {},
+            };
         if !has_room {
             hook.with_queue(|queue| queue.note_gap(now_s())).await?;
         }
@@ -154,6 +161,19 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
             sleep(if cursor.is_some() { POLL } else { PAUSE }).await;
         }
     }
+}
+
+/// Looks at once if the view becomes another, as under a new SQL file, since no tap follows the new one yet.
+async fn look_when_cut(
+    hook: &Hook,
+    inbox: &Inbox,
+    tap: Tap,
+    found: &mut Option<Look>,
+) -> Infallible {
+    let name = hook.webhook.view.clone();
+    let waited = inbox.wait(move |committed| tap.is_cut().then(|| look(committed, &name, None)));
+    *found = waited.await.flatten().ok();
+    std::future::pending().await
 }
 
 /// What is left to do for a former sender: the rows that it holds still wait for their date.
