@@ -19,3 +19,15 @@
 **Tests.** `backup-copies-a-keeper-that-lacks-old-safe-edits`, `backup-in-a-split-copies-one-side`.
 
 **Cost.** One request to each edge, and one or more to each source. In a split, 3 s and one more snapshot for each side. Edges of `cd8b256e` cannot answer, and are passed over.
+
+## What a second check broke
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A restore repeated a delete that an earlier restore had undone. | An old machine that still answered was copied as a holder. | Only edges of the same restore are asked or copied. | `backup-takes-what-a-restore-undid-from-an-old-machine` |
+| A resumed backup lacked a safe add. | What holders had to make up for was forgotten with the first run. | A run with holders leaves no receipts, and takes none. | `resumed-backup-loses-an-add-that-crossed-a-split` |
+| No backup could be taken in a long split. | The holder's old tables counted as those of a ledger's source in the test for halves of writes. | Only sources count there. | `backup-is-refused-throughout-a-long-split` |
+| `--anyway` failed for a holder with a full disk. | It excused only the last check. | It passes over holders that fail. | `backup-fails-for-a-cut-off-edge-with-a-full-disk` |
+| Backups failed under load in an upgrade. | Nothing ever counted as having reached a keeper of `cd8b256e`. | Such a keeper is believed, as it was before. | `backup-fails-under-load-in-an-upgrade` |
+
+Seen once there, and not fixed: a SQL file that is in force only on a side which is not copied is not in the backup.

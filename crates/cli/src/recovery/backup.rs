@@ -14,7 +14,7 @@ use driftwood_client::{
     api::{ClusterStatus, LedgerStatus},
 };
 use driftwood_edge::cluster::{ClusterFolder, is_endorsed};
-use driftwood_protocol::{EdgeId, Layout, LedgerId};
+use driftwood_protocol::{Charter, EdgeId, Layout, LedgerId};
 use driftwood_store::{SNAPSHOT_FILE, verify_snapshot};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use rayon::{ThreadPoolBuilder, prelude::*};
@@ -66,48 +66,60 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
     if is_refused(&folder)? {
         folder = updated_folder()?;
     }
-    let Surveyed { cluster: survey, charter, profile, informant } =
-        survey::look(&folder.administrator()?, &ProgressBar::hidden())?;
+    let surveyed = survey::look(&folder.administrator()?, &ProgressBar::hidden())?;
+    let Surveyed { cluster: survey, charter, profile, informant } = &surveyed;
     let informant = informant.context("no edge answers; see `driftwood status`, and try again")?;
     ensure!(
         charter.layout.ledgers().all(|ledger| survey.ledgers.contains_key(&ledger.0)),
         "the edges have not said how every ledger stands; see `driftwood status`, and try again"
     );
-    let mut sources = choose_sources(&survey, &charter.layout, *anyway)?;
+    let mut sources = choose_sources(survey, &charter.layout, *anyway)?;
     if !anyway {
-        check_no_ledger_is_short(&profile, &survey)?;
+        check_no_ledger_is_short(profile, survey)?;
     }
     let _lock = claim(backup).with_context(|| format!("cannot back up to {}", backup.display()))?;
     let (cluster, era) = (folder.file().id, charter.era());
-    let mut kept = sift(backup, |it| *resume && (it.cluster, it.era) == (cluster, era))?;
-    let (mut missing, chosen) = (Missing::find(&profile, &survey, &sources)?, sources.clone());
+    let mut missing = Missing::find(&surveyed, &sources, *anyway)?;
+    // What holders must make up for is known only to the run that has found it.
+    let can_resume = missing.holders.is_empty();
+    let mut kept =
+        sift(backup, |it| *resume && can_resume && (it.cluster, it.era) == (cluster, era))?;
     leave_out_kept(&mut sources, &mut kept, backup)?;
-    let (late_holders, early_holders): (Vec<u16>, Vec<u16>) =
+    let (chosen_holders, other_holders): (Vec<u16>, Vec<u16>) =
         missing.holders.iter().partition(|edge| sources.contains_key(edge));
-    let is_kept = |edge: &u16| kept.iter().any(|it| it.snapshot.edge == *edge);
-    let others = early_holders.iter().filter(|edge| !is_kept(edge));
-    let others = Sources::from_iter(others.map(|&edge| (edge, Vec::new())));
 
     let style = ProgressStyle::with_template("{bar:40} {pos} of {len} snapshots, {eta} left")?;
-    let progress = ProgressBar::new((others.len() + sources.len()) as u64).with_style(style);
-    let take = |(edge, ledgers)| {
-        let snapshot = take(&profile, backup, edge, ledgers, &charter.layout, began);
+    let progress = ProgressBar::new((other_holders.len() + sources.len()) as u64).with_style(style);
+    let take = |edge, ledgers| {
+        let snapshot = take(profile, backup, edge, ledgers, charter, began);
         progress.inc(1);
-        let snapshot = snapshot
-            .with_context(|| format!("no snapshot of edge {edge}; try again, with --resume"))?;
-        let receipt = Receipt { cluster, era, began_ms, snapshot };
-        receipt.save(&Snapshot::folder(backup, edge)).map(|()| receipt)
+        let receipt = Receipt { cluster, era, began_ms, snapshot: snapshot? };
+        if can_resume {
+            receipt.save(&Snapshot::folder(backup, edge))?;
+        }
+        anyhow::Ok(receipt)
+    };
+    let take_holder = |&edge: &u16| {
+        match take(edge, Vec::new()) {
+        Err(_) if *anyway => fs::remove_dir_all(Snapshot::folder(backup, edge)).err().map(|it| Err(it.into())),
+        taken => Some(taken.with_context(|| {
+            format!("no snapshot of edge {edge}, which has writes that the keepers lack; try again, or use --anyway")
+        })),
+    }
+    };
+    let take_source = |(edge, ledgers)| {
+        take(edge, ledgers)
+            .with_context(|| format!("no snapshot of edge {edge}; try again, with --resume"))
     };
     let threads = ThreadPoolBuilder::new().num_threads(EDGES_AT_ONCE).build()?;
-    let take_all = |edges: Sources| -> Result<Vec<_>> {
-        threads.install(|| edges.into_par_iter().map(take).collect())
-    };
     // A holder lets a batch go once its keepers have it, so the keepers are copied last.
-    let taken = take_all(others).and_then(|mut taken| {
-        missing.strike_what_is_still_held(&early_holders)?;
-        missing.strike_what_has_reached(&chosen)?;
-        taken.extend(take_all(sources)?);
-        missing.strike_what_is_still_held(&late_holders).map(|()| taken)
+    let taken = threads.install(|| {
+        let mut taken: Vec<_> =
+            other_holders.par_iter().filter_map(take_holder).collect::<Result<_>>()?;
+        missing.strike_what_is_still_held(&other_holders)?;
+        missing.strike_what_has_reached(&sources)?;
+        taken.extend(sources.into_par_iter().map(take_source).collect::<Result<Vec<_>>>()?);
+        missing.strike_what_is_still_held(&chosen_holders).map(|()| taken)
     });
     progress.finish_and_clear();
     let taken = taken?;
@@ -120,12 +132,12 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
     let began_ms = kept.iter().map(|it| it.began_ms).fold(began_ms, u64::min);
     let is_resumed = !kept.is_empty();
     let snapshots = Vec::from_iter(kept.into_iter().chain(taken).map(|it| it.snapshot));
-    let last_era = Client::starting_at(&profile, informant)?.charter()?.era();
+    let last_era = Client::starting_at(profile, informant)?.charter()?.era();
     ensure!(last_era == era, "the cluster changed meanwhile; try again");
     if !anyway
         && snapshots.len() > 1
         && (is_resumed
-            || may_have_mixed_writes(&survey, &survey::take(&profile, &ProgressBar::hidden())?))
+            || may_have_mixed_writes(survey, &survey::take(profile, &ProgressBar::hidden())?))
         && !has_whole_writes(backup, &snapshots)?
     {
         sift(backup, |_| false)?;
@@ -143,7 +155,7 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
         &folder
             .file()
             .charter()
-            .vet(&charter, |it| is_endorsed(&profile.ca, it.subject.as_bytes(), &it.proof)),
+            .vet(charter, |it| is_endorsed(&profile.ca, it.subject.as_bytes(), &it.proof)),
     )?;
     fs::copy(folder.path().join("cluster.toml"), backup.join("cluster.toml"))?;
     File::open(backup.join("cluster.toml"))?.sync_all()?;
@@ -156,7 +168,8 @@ pub fn run(Options { backup, resume, anyway, site }: &Options) -> Result<()> {
         began.elapsed(),
     );
     let restoration = charter.restoration;
-    let manifest = Manifest { cluster, began_ms, restoration, layout: charter.layout, snapshots };
+    let manifest =
+        Manifest { cluster, began_ms, restoration, layout: charter.layout.clone(), snapshots };
     manifest.save(backup)?;
     Answer::of_change(text, json!(manifest)).print(site.json)
 }
@@ -260,7 +273,7 @@ fn take(
     backup: &Path,
     edge: u16,
     ledgers: Vec<u16>,
-    layout: &Layout,
+    charter: &Charter,
     began: Instant,
 ) -> Result<Snapshot> {
     let (mut client, folder) =
@@ -271,7 +284,12 @@ fn take(
     let chosen_s = began.elapsed().as_secs();
     ensure!(client.status()?.uptime_s >= chosen_s, "it has just started again");
     // Under a later layout it may have given up a ledger, before the edge that we began at has heard.
-    ensure!(client.charter()?.layout <= *layout, "the cluster changed meanwhile");
+    let own = client.charter()?;
+    ensure!(own.layout <= charter.layout, "the cluster changed meanwhile");
+    ensure!(
+        own.restoration == charter.restoration,
+        "it is of another restore than the others; stop it"
+    );
     verify_snapshot(&folder)?;
     Snapshot::of(&folder, edge, ledgers)
 }

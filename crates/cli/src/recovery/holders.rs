@@ -9,12 +9,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use driftwood_client::{
-    Client, Error, Profile,
-    api::{ClusterStatus, ErrorCode},
-};
+use driftwood_client::{Client, Error, Profile, api::ErrorCode};
 use driftwood_protocol::{Holdings, LedgerId};
 use rayon::prelude::*;
+
+use crate::operator::status::survey::Surveyed;
 
 /// Under load some write is always on its way. After this long it is cheaper to copy its holder.
 const WAIT: Duration = Duration::from_secs(3);
@@ -26,6 +25,8 @@ pub type Sources = BTreeMap<u16, Vec<u16>>;
 /// What some edge had at the start, and no snapshot is yet known to have.
 pub struct Missing<'a> {
     profile: &'a Profile,
+    /// An edge that stops answering is then passed over.
+    anyway: bool,
     writes: Holdings,
     /// The edges that have those, and so must be copied too.
     pub holders: Vec<u16>,
@@ -33,10 +34,18 @@ pub struct Missing<'a> {
 
 impl<'a> Missing<'a> {
     /// Gives `sources` a moment to get all that the surveyed edges have, and then finds holders of the rest.
-    pub fn find(profile: &'a Profile, survey: &ClusterStatus, sources: &Sources) -> Result<Self> {
-        let edges = Vec::from_iter(survey.edges.iter().flat_map(|it| &it.status).map(|it| it.edge));
-        let mut missing = Self { profile, writes: Holdings::default(), holders: Vec::new() };
-        let held = edges.into_par_iter().map(|edge| Ok((edge, missing.ask(edge, None)?)));
+    pub fn find(surveyed: &'a Surveyed, sources: &Sources, anyway: bool) -> Result<Self> {
+        let Surveyed { cluster, charter, profile, .. } = surveyed;
+        let edges =
+            Vec::from_iter(cluster.edges.iter().flat_map(|it| &it.status).map(|it| it.edge));
+        let mut missing =
+            Self { profile, anyway, writes: Holdings::default(), holders: Vec::new() };
+        let held = edges.into_par_iter().map(|edge| {
+            // A machine from before a restore has what that has undone.
+            let own = missing.ask(edge, Client::charter)?;
+            let is_of_this_restore = own.is_some_and(|it| it.restoration == charter.restoration);
+            Ok((edge, if is_of_this_restore { missing.holdings(edge, None)? } else { None }))
+        });
         let mut held: Vec<(u16, Option<Holdings>)> = held.collect::<Result<_>>()?;
         held.iter().flat_map(|it| &it.1).for_each(|it| missing.writes.add(it));
         let began = Instant::now();
@@ -70,10 +79,11 @@ impl<'a> Missing<'a> {
         let reached = sources.par_iter().map(|(&edge, ledgers)| {
             let ledgers = Vec::from_iter(ledgers.iter().copied().map(LedgerId));
             let wanted = self.writes.for_keeper_of(&ledgers);
-            self.ask(edge, Some(&wanted))
+            // A keeper that cannot tell is believed to have it all.
+            Ok(self.holdings(edge, Some(&wanted))?.unwrap_or(wanted))
         });
-        for had in reached.collect::<Result<Vec<_>>>()?.iter().flatten() {
-            self.writes = self.writes.without(had);
+        for had in reached.collect::<Result<Vec<_>>>()? {
+            self.writes = self.writes.without(&had);
         }
         Ok(())
     }
@@ -81,20 +91,29 @@ impl<'a> Missing<'a> {
     /// Call this after the snapshots of `edges`. What an edge had before and still has is in its snapshot.
     pub fn strike_what_is_still_held(&mut self, edges: &[u16]) -> Result<()> {
         for &edge in edges {
-            self.writes = self.writes.without(&self.ask(edge, None)?.unwrap_or_default());
+            self.writes = self.writes.without(&self.holdings(edge, None)?.unwrap_or_default());
         }
         Ok(())
     }
 
-    /// `None` if the edge runs a release that cannot tell.
-    fn ask(&self, edge: u16, among: Option<&Holdings>) -> Result<Option<Holdings>> {
+    fn holdings(&self, edge: u16, among: Option<&Holdings>) -> Result<Option<Holdings>> {
         let among = among.map(Holdings::encode).unwrap_or_default();
-        match Client::only_at(self.profile, edge.into())?.holdings(&among) {
+        let answer = self.ask(edge, |client| client.holdings(&among))?;
+        Ok(answer.as_deref().map(Holdings::decode).transpose()?)
+    }
+
+    /// `None` if the edge runs a release that cannot tell, or is passed over.
+    fn ask<T>(
+        &self,
+        edge: u16,
+        call: impl Fn(&mut Client) -> Result<T, Error>,
+    ) -> Result<Option<T>> {
+        match call(&mut Client::only_at(self.profile, edge.into())?) {
             Err(Error::Refused { code: ErrorCode::NotFound, .. }) => Ok(None),
-            answer => {
-                let failure = || format!("edge {edge} has stopped answering; try again");
-                Ok(Some(Holdings::decode(&answer.with_context(failure)?)?))
-            }
+            Err(_) if self.anyway => Ok(None),
+            answer => answer
+                .map(Some)
+                .with_context(|| format!("edge {edge} has stopped answering; try again")),
         }
     }
 }

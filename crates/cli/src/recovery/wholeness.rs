@@ -61,7 +61,7 @@ pub fn has_whole_writes(backup: &Path, snapshots: &[Snapshot]) -> Result<bool> {
     let mut edits = SnapshotEdits::default();
     for snapshot in snapshots {
         let (mut store, _copy) = scratch.open(Source::Backup(snapshot))?;
-        edits.add(&mut store);
+        edits.add(&mut store, !snapshot.ledgers.is_empty());
         // That is how a store reports a read that failed.
         store.commit()?;
     }

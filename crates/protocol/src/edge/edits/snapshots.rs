@@ -68,14 +68,16 @@ pub struct SnapshotEdits {
 }
 
 impl SnapshotEdits {
-    /// Takes in one snapshot.
-    pub fn add(&mut self, snapshot: &mut dyn Storage) {
+    /// Takes in one snapshot. What it lacks matters only if it `is_of_a_ledger`, whose adds come from it.
+    pub fn add(&mut self, snapshot: &mut dyn Storage, is_of_a_ledger: bool) {
         let own = stored_edits(snapshot);
         self.in_any.merge(&own);
-        self.in_all = Some(match &self.in_all {
-            Some(in_all) => in_all.difference(&in_all.difference(&own)),
-            None => own,
-        });
+        if is_of_a_ledger {
+            self.in_all = Some(match &self.in_all {
+                Some(in_all) => in_all.difference(&in_all.difference(&own)),
+                None => own,
+            });
+        }
         let mut note = |edit: &[u8]| {
             self.logged.merge(decode_unchecked(edit).unwrap_or_default().seen());
         };
