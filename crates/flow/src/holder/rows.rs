@@ -1,13 +1,13 @@
 //! The device tables of a holder: each row is the join of the versions in its feed, and of its own writes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_lattice::Lattice;
 
 use super::Holder;
 use crate::{
-    Definition, Key, Plan, RelationId, Row, RowWrite,
-    graph::{Batch, Sign},
+    Derivation, Key, RelationId, Row, RowWrite,
+    graph::Batch,
     rows::{State, versions},
 };
 
@@ -76,42 +76,21 @@ impl Holder {
         });
     }
 
-    /// Whether it can compute a view with this plan from its variables, if it holds them.
-    pub(super) fn can_compute(&self, view: RelationId, plan: &Plan) -> bool {
-        fn has_subquery(plan: &Plan) -> bool {
-            !plan.subqueries().is_empty() || plan.inputs().into_iter().any(|it| has_subquery(it))
-        }
-        !self.app.reads_claims(view) || self.app.reads_device_table(view) && !has_subquery(plan)
-    }
-
-    /// Whether to compute a view even though it is held: that gives the same rows, and own writes too.
-    pub(super) fn prefers_to_compute(&self, view: RelationId) -> bool {
-        let is_as_planned = |id| !self.awaited.contains(&id) && !self.foreign.contains(&id);
-        self.app.reads_device_table(view)
-            && !self.foreign.contains(&view)
-            && self.app.variables_of(view).into_iter().all(|it| is_as_planned(self.app.feed_of(it)))
-            && self.app.is_within_policies(self.claims.role(), view)
-    }
-
-    /// Decides again which views of device tables to compute, and for which claims.
-    pub(super) fn review_computed_rows(&mut self) {
-        let is_view = |id: RelationId| matches!(self.app[id].definition, Definition::View(_));
-        let all = self.app.relations().map(|(id, _)| id);
-        let views =
-            Vec::from_iter(all.filter(|&id| is_view(id) && self.app.reads_device_table(id)));
-        if views.is_empty() {
-            return;
-        }
-        self.pass_on_rises();
-        for view in views {
-            if self.computed_view(view).is_some() {
-                self.tell_watchers(view, Sign::Removed);
-                self.computed.iter_mut().for_each(|views| views.forget(view));
-                self.tell_watchers(view, Sign::Added);
-            }
-        }
-        self.computed.retain(|views| views.views().next().is_some());
-        self.compute_more_views();
+    /// Those of these `versions` of `feed` whose keys it shows, and would not with them joined in.
+    pub fn deleting_versions<'a>(
+        &self,
+        feed: RelationId,
+        versions: &[&'a Derivation],
+    ) -> Vec<&'a Derivation> {
+        let Some(table) = self.app.table_fed_by(feed) else { return Vec::new() };
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
+        versions.iter().for_each(|&it| by_key.entry(key_of_version(&it.row)).or_default().push(it));
+        by_key.retain(|key, versions| {
+            let sent = self.sent_row(table, key);
+            let theirs = versions::join(versions.iter().map(|it| &it.row));
+            sent.is_present() && !sent.joined(&theirs).is_present()
+        });
+        by_key.into_values().flatten().collect()
     }
 }
 

@@ -16,10 +16,7 @@
 mod asking;
 mod sliced;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use driftwood_flow::{App, Claims, Holder, RelationId, ViewShape, ViewState};
 use driftwood_lattice::{DotProbe, DotSet, Lattice};
@@ -51,6 +48,10 @@ pub(super) struct Subscription {
     /// Defines what the holder has.
     held: Arc<App>,
     pub may_go_back: bool,
+    /// Edits that views have shown from other downloads, and would show from this one instead.
+    pub shown_elsewhere: DotSet,
+    /// The role may not read it, or has not fetched it since it may again.
+    pub has_missed_downloads: bool,
     download_state: DownloadState,
     archive: Archive,
     /// The large values in the archive's applied pieces, but for most that no row uses.
@@ -85,6 +86,8 @@ impl Subscription {
             source: app.clone(),
             held: app,
             may_go_back: false,
+            shown_elsewhere: DotSet::new(),
+            has_missed_downloads: false,
             download_state,
             archive,
             names,
@@ -153,6 +156,8 @@ impl Subscription {
             source,
             held: app,
             may_go_back: false,
+            shown_elsewhere: DotSet::new(),
+            has_missed_downloads: false,
             download_state,
             archive,
             names,
@@ -264,6 +269,11 @@ impl Subscription {
     /// Every edit whose effect the holder has shown.
     pub fn shown_frontier(&self) -> &DotSet {
         self.withdrawn.as_ref().map_or(self.applied_frontier(), |withdrawn| &withdrawn.shown)
+    }
+
+    /// Whether a whole state with these `edits` would undo something that has been shown.
+    fn would_go_back(&self, edits: &DotSet) -> bool {
+        !edits.covers(self.shown_frontier()) || !edits.covers(&self.shown_elsewhere)
     }
 
     /// The edits that the held rows were derived from.
@@ -380,7 +390,7 @@ impl Subscription {
 
         let mut download_state = self.download_state.clone();
         let next = download_state.advance_or_hold(piece, || lacking, may_end);
-        let goes_back = !download_state.cursor().frontier.covers(self.shown_frontier());
+        let goes_back = self.would_go_back(&download_state.cursor().frontier);
         if next == Next::Apply && goes_back && !self.may_go_back {
             let withdrawn = self.withdraw(disk, holder, &download_state.cursor().frontier, piece);
             self.start_over(disk);
@@ -439,23 +449,35 @@ impl Subscription {
         Ok(())
     }
 
-    /// Withdraws derivations, on the word of an edge with `edits`.
+    /// Withdraws derivations, each with its carrier, on the word of an edge with `edits`. Not if that could add a row to a view.
     fn hide(
         &mut self,
         disk: &mut dyn Storage,
         holder: &mut Holder,
         edits: &DotSet,
-        mut digests: BTreeSet<Digest>,
+        mut digests: Vec<(usize, Digest)>,
     ) {
-        // A version of a row gives way only to a later one, which this device cannot be given here.
-        if !digests.is_empty() && self.held.table_fed_by(self.archive.relation()).is_none() {
-            let (shown, relation) = (self.shown_frontier().clone(), self.archive.relation());
-            let withdrawn = self.withdrawn.get_or_insert_default();
-            withdrawn.shown = shown.joined(edits);
-            withdrawn.digests.append(&mut digests);
-            withdrawn.save(disk, relation);
-            withdrawn.hide(holder, &self.held, relation);
+        let likeness = holder.likeness(self.archive.relation(), &self.held);
+        digests.retain(|&(carrier, _)| !likeness.is_frozen(carrier));
+        if !digests.is_empty() {
+            let digests = digests.into_iter().map(|(_, digest)| digest);
+            self.change_withdrawn(disk, holder, edits, |it| it.digests.extend(digests));
         }
+    }
+
+    fn change_withdrawn(
+        &mut self,
+        disk: &mut dyn Storage,
+        holder: &mut Holder,
+        edits: &DotSet,
+        change: impl FnOnce(&mut Withdrawn),
+    ) {
+        let (shown, relation) = (self.shown_frontier().clone(), self.archive.relation());
+        let withdrawn = self.withdrawn.get_or_insert_default();
+        withdrawn.shown = shown.joined(edits);
+        change(withdrawn);
+        withdrawn.save(disk, relation);
+        withdrawn.hide(holder, &self.held, relation);
     }
 
     /// Shows the counts of a download that cannot be applied.
