@@ -4,7 +4,7 @@
 
 ## Chosen
 
-**A row is a lattice with no dots** (`lattice::RowState`): an observed-remove set of inserts. Each is named by its writer and its time, and has a time and a value for each column. A delete removes the inserts that its writer has seen, and an update or another insert edits them all. The row shows each column's latest value. A writer's time is its clock, or one more than the latest that it has seen, so an edit beats what it has seen. Removed inserts are remembered against retries, by one time for each writer that has inserted the key. Only the 32 latest of those are kept ([why](#inserts-that-vanished)).
+**A row is a lattice with no dots** (`lattice::RowState`): the latest insert of its key, with the updates that name it. [The rule for rows](rule-for-rows.md) says why, and what it replaced.
 
 **A write travels as an update that no book counts.** Its cell has the key and the state. So the outbox, stamps, limits, pace, policies, wholeness, days and the export serve it as they are.
 
@@ -49,6 +49,8 @@ Seven histories of rows under faults, with 3,823 writes, were recorded by someon
 Six other histories passed, with lost disks, clones, slices and upgrades from `c662031f`, as did two loads. In one more a restored phone stayed in doubt. That is probably the changelog's case of a witness on the folder's volume, and was not confirmed.
 
 ## Inserts that vanished
+
+This was the second rule, which was never released. [The third](rule-for-rows.md) has replaced it. The costs and figures below are those of the first two.
 
 A row first had a *life*, as in a causal-length set, and the later life won whole. So a delete took inserts that it had never seen. Only a device that was still waiting for its insert could report that: not one whose insert was already safe, and no server.
 

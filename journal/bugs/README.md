@@ -339,6 +339,8 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A busy webhook missed a row, and never retried another](webhook-missed-passing-rows.md)
 - [The schema hid who writes a table, and its generated defaults](schema-hid-writers-and-defaults.md)
 - [Commands left out what was at risk](commands-left-out-what-was-at-risk.md)
+- [Rows were ranked by lives](rows-were-ranked-by-lives.md)
+- [The export went on from other rows than the edges had](export-went-on-from-rows-that-the-edges-lacked.md)
 - [An add counted twice, and calls showed in part](calls-entered-an-edge-by-several-paths.md)
 - [A device derived a view from the wrong rows, or did not derive it](device-chose-the-wrong-source-for-a-view.md)
 - [A phone that crossed a split took an edit for a removal](crossing-took-an-edit-for-a-removal.md)

@@ -115,6 +115,10 @@ pub struct WriteReply {
     /// How many of its operations count nowhere, since their day has closed and their tally is not exported.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub expired: u64,
+    /// How many rows of tables that devices write it has left as they were, since they had a later write
+    /// by the time that its stamp was committed.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub overruled: u64,
 }
 
 /// Operations to check and stamp, without applying them.

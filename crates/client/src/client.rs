@@ -204,6 +204,11 @@ impl Client {
         self.endpoint.post_bytes("/v1/export", request)
     }
 
+    /// Sends an encoded `RowsRequest`, and returns a current edge's encoded `RowsPage`. Needs the right to export.
+    pub fn export_rows(&mut self, request: &[u8]) -> Result<Vec<u8>, Error> {
+        self.retrying(|client| client.endpoint.post_bytes("/v1/export/rows", request))
+    }
+
     /// The encoded `Holdings` of the edge that is asked next: all, or with batches only from `among`, unless
     /// that is empty. Needs the role `administrator`.
     pub fn holdings(&mut self, among: &[u8]) -> Result<Vec<u8>, Error> {

@@ -106,7 +106,7 @@ fn weigh_metadata() -> Result<()> {
         };
         let clock_ms = 1_800_000_000_000 + 1000 * turn.cast_unsigned();
         let mut write =
-            RowWrite::of_edit(&app[table], &edit, &known, clock_ms, turn as u32)?.unwrap();
+            RowWrite::of_edit(&app[table], &edit, &known, false, clock_ms, turn as u32)?.unwrap();
         write.state.merge(&known);
         let edit = authors[turn as usize % 5].write(&app, &catalog, &[write.as_version()])?;
         catalog.merge(&edit);

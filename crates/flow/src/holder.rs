@@ -75,6 +75,8 @@ pub struct Holder {
     policies: BTreeMap<RelationId, Vec<Policy>>,
     /// The join of its own writes to each key of a device table, until edges have sent them back.
     own_rows: BTreeMap<(RelationId, Key), crate::rows::State>,
+    /// See [`Self::take_displaced_rows`].
+    displaced_rows: Option<Vec<crate::RowWrite>>,
 }
 
 /// Why a holder cannot show a relation that it holds or computes.
@@ -113,6 +115,7 @@ impl Holder {
             plans: BTreeMap::new(),
             policies: BTreeMap::new(),
             own_rows: BTreeMap::new(),
+            displaced_rows: None,
         };
         app.relations().filter(|(_, it)| it.is_local()).for_each(|(id, _)| holder.hold(id));
         holder

@@ -26,7 +26,7 @@ pub use dot_probe::DotProbe;
 pub use dot_set::{DotRun, DotSet, DotSetBuilder};
 pub use level::{Lane, Level};
 pub use packed_map::PackedMap;
-pub use row_state::{Birth, RowState};
+pub use row_state::{Birth, Fate, RowState};
 
 /// A join-semilattice whose `Default` is its bottom.
 ///

@@ -117,6 +117,8 @@ pub struct SyncReply {
     /// The lists may be stale, and the edge is busy but on time. Others would do no better, and to ask them
     /// would keep them late.
     pub is_best_effort: bool,
+    /// The [digests](driftwood_flow::RowWrite::digest) of the uploads' row writes that have had no effect.
+    pub overruled: Vec<u64>,
     /// Some edge is out of its reach, so the cluster may have a later SQL file.
     pub may_lack_files: bool,
     /// A view that was asked for has outgrown its room at this edge, so its piece is empty.

@@ -229,8 +229,8 @@ impl World {
             process.edge.confirm_date(date);
             process.edge.set_date(date);
         }
-        let unix_s = self.now / 1000;
-        self.node(id).process.iter_mut().for_each(|process| process.edge.set_time(unix_s));
+        let unix_ms = self.now;
+        self.node(id).process.iter_mut().for_each(|process| process.edge.set_time(unix_ms));
         let has_the_word = !self.node(id).is_founded || self.node(id).has_first_files;
         let EdgeNode { process, disk, doom, is_noted_alone, thawed_at, .. } =
             &mut self.edges[usize::from(id.0)];

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use driftwood_flow::{Edit, Key, Replica, Row, RowWrite, Rows, Value};
-use driftwood_lattice::{Lattice, RowState};
+use driftwood_lattice::RowState;
 use driftwood_protocol::{
     Cell, EdgeId, Update, Write,
     device::{Device, WriteId},
@@ -66,7 +66,7 @@ impl Forms {
     }
 
     fn has(&self, id: i64, state: &RowState<Value>) -> bool {
-        self.states.get(&id).unwrap_or(&RowState::default()).covers(state)
+        self.states.get(&id).unwrap_or(&RowState::default()).has(state)
     }
 }
 
@@ -210,7 +210,7 @@ impl World {
         let is_shown = written.iter().all(|it| after.contains(it)) && after != before;
         ensure!(is_shown, "phone {number} does not show its {edit:?}");
 
-        let row = RowWrite::of_edit(&WIDEST[table], &edit, &known, clock_ms, inserter)?;
+        let row = RowWrite::of_edit(&WIDEST[table], &edit, &known, false, clock_ms, inserter)?;
         let row = row.expect("each of these edits changes something");
         let digest = digest(&Update::of_row(&row).cell);
         let beaten = before.difference(&after).copied().collect();

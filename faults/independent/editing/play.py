@@ -120,9 +120,8 @@ class Load:
 
     def look(self, phone: Phone) -> Entry:
         read = phone._call("read", phone.holds, team=CAST[phone.name])
-        for row in read.get("undelivered", ()):
-            if row["reason"] == "overruled":
-                phone._call("discard", row["write"])
+        for number in {row["write"] for row in read.get("undelivered", ()) if row["reason"] == "overruled"}:
+            phone._call("discard", number)
         return read
 
     def roam(self, random: Random, phone: Phone) -> None:

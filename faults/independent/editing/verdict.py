@@ -7,7 +7,7 @@ from typing import Self
 
 from .model import TABLES, TEAMS, Entry, Row, derive, differing
 
-FRESH_S, SETTLING_S, REMEMBERED, NEVER = 5, 11, 32, float("inf")
+FRESH_S, SETTLING_S, NEVER = 5, 11, float("inf")
 Value = tuple[str, int]  # A column of a form, and the write that it names
 
 
@@ -28,11 +28,12 @@ class Judge:
         self.writes = {entry["update"]["id"]: entry for entry in self.of["write"]}
         self.reads = [read for read in self.of["read"] if read["ok"]]
         self.agreements = [quiet for quiet in self.of["quiet"] if not quiet["faults"]]
+        listed = [row for read in self.reads for row in read.get("undelivered", ()) if row["reason"] == "overruled"]
+        self.reported = {int(number) for row in listed for number in re.findall(r"born\D+(\d+)", str(row))}
+        # A call whose insert is overruled is listed whole, and counts nowhere.
+        self.declined = {row["key1"] for row in listed if row["variable"] == "marks"}
+        self.births: dict[int, int] = {}
         self.safe_at = {number: self.when_safe(write) for number, write in self.writes.items()}
-        self.first_shown = defaultdict(dict)
-        for read in self.reads:
-            for form in read["rows"].get("forms", ()):
-                self.first_shown[form["born"]].setdefault((read["node"], read["life"]), read["end"])
 
     def run(self) -> Self:
         for quiet in self.of["quiet"]:
@@ -50,6 +51,8 @@ class Judge:
             self.broken.append((check, text))
 
     def when_safe(self, write: Entry) -> float:
+        if write["update"]["id"] in self.declined:
+            return NEVER
         if not write["ok"] or "safe" in write:
             return write["end"] if write.get("safe") else NEVER
         syncs = (it for it in self.of["sync"] if it.get("safe") and it["start"] > write["start"])
@@ -65,7 +68,7 @@ class Judge:
         return [
             write
             for number, write in self.writes.items()
-            if number in sold or (write["ok"] and write["end"] < at)
+            if number in sold or (write["ok"] and write["end"] < at and number not in self.declined)
             if number in sold or self.safe_at[number] < at or self.keeps_disk(write, at)
         ]
 
@@ -85,6 +88,7 @@ class Judge:
         rows, at = quiet["rows"], f"at {quiet['start']}"
         sold, marked = ({row["id"] for row in rows[name]} for name in ("sales", "marks"))
         self.hold("all_or_none", sold == marked, f"{at}: only rows {sold - marked}, only adds {marked - sold}")
+        self.hold("overruled_counts_nowhere", not sold & self.declined, f"{at}: {sold & self.declined}")
         stock = Counter()
         for sale in rows["sales"]:
             stock[sale["item"]] += sale["amount"]
@@ -145,7 +149,7 @@ class Judge:
             self.hold(f"nothing_else_{entry['how']}", set(entry["teams"]) <= set(may_read), str(entry))
 
     def was_written(self, form: Row, read: Entry) -> bool:
-        """Each column is from a write of this key, and none is an edit of a row whose delete the insert had seen."""
+        """Each column is from a write of this key, and each edit shows only on the insert that its writer saw."""
         for number in (form["born"], form["a"], form["b"], int(form["note"].split("-")[3])):
             write = self.writes.get(number)
             if not write or write["ok"] is False or write["start"] > read["end"]:
@@ -154,24 +158,20 @@ class Judge:
             if tuple(update["key"]) != key_of(form):
                 return False
             born = number if update["kind"] == "insert" else (write.get("before") or form)["born"]
-            if born != form["born"] and self.saw_deleted(self.writes[form["born"]], born):
+            # A server's edge may have had another row than its read showed, but only one.
+            if born != form["born"] or self.births.setdefault(number, born) != born:
                 return False
         return True
 
-    def saw_deleted(self, insert: Entry, born: int) -> bool:
-        """Whether a phone had shown the row of `born`, and had no row when it made this insert."""
-        first = self.first_shown[born].get((insert["node"], insert["life"]), NEVER)
-        return "before" in insert and not insert["before"] and first < insert["start"]
-
     def forward(self) -> None:
         """No replica shows a value again that it has let go, or loses a sale or a mark."""
-        states = defaultdict(lambda: (set(), set(), set(), {}, {}))
+        states = defaultdict(lambda: (set(), set(), set(), {}))
         events = [*self.reads, *(write for write in self.of["write"] if write["ok"])]
         # Reads of an edge overlap, so each is held only against those that had ended when it began.
         steps = [(it[when], when == "end", at) for at, it in enumerate(events) for when in ("start", "end")]
         for _, has_ended, at in sorted(steps):
             event = events[at]
-            shown, gone, sold, since, covers = states[event["node"], event["life"]]
+            shown, gone, sold, since = states[event["node"], event["life"]]
             where = f"{event['node']} at {event['start']}"
             if event["op"] == "write":
                 if has_ended:
@@ -183,47 +183,15 @@ class Judge:
             now |= {("b", row["b"]) for name in ("placed", "even") for row in rows.get(name, ()) if "forms" not in rows}
             counted = {(name, row["id"]) for name in ("sales", "marks") for row in rows.get(name, ())}
             if not has_ended:
-                back = now & gone | {it for it in now & covers.keys() if not self.may_uncover(covers[it], event)}
-                self.hold("nothing_comes_back", not back, f"{where}: {back}")
-                event["deleted"] = {(it[0], covers[it]) for it in now & covers.keys()}
-                lacks = {it for it in sold - counted if it[0] in rows}
+                self.hold("nothing_comes_back", not now & gone, f"{where}: {now & gone}")
+                lacks = {it for it in sold - counted if it[0] in rows and it[1] not in self.declined}
                 self.hold("never_backward", not lacks, f"{where}: {sorted(lacks)[:5]}")
                 continue
-            # A value that only gave way to one of another insert shows again if that insert alone is deleted.
-            forms = {key_of(form): form for form in rows.get("forms", ())}
-            gone.update(it for it in shown - now if since[it] < event["start"] and not self.is_hidden(it, forms, rows))
-            for value in shown - now - gone - covers.keys() if forms else ():
-                if since[value] < event["start"]:
-                    covers[value] = forms[tuple(self.writes[value[1]]["update"]["key"])][value[0]]
-            # A value that shows again says that what had hidden it is deleted.
-            gone.update(event["deleted"])
+            gone.update(value for value in shown - now if since[value] < event["start"])
             gone.update(earlier for value in now - shown for earlier in self.past(value))
             since.update({value: event["end"] for value in now - shown})
             shown.update(now)
             sold.update(counted)
-
-    def may_uncover(self, number: int, read: Entry) -> bool:
-        """Whether a delete, made before this read ended, can have seen the insert on which this write stands."""
-        cover = self.writes[number]
-        insert = self.writes.get(self.origin(number) or (cover["update"]["seen"] or {}).get("born"), cover)
-        others = (it for it in self.writes.values() if it["update"]["key"] == cover["update"]["key"])
-        deletes = (it for it in others if it["update"]["kind"] == "delete" and it["ok"] is not False)
-        return any(it["start"] < read["end"] and self.may_see(it, insert) for it in deletes)
-
-    def origin(self, number: int) -> int | None:
-        """The insert that a write is, or whose row it showed. A server's edge may have had another."""
-        write = self.writes.get(number, {"update": {"kind": None}})
-        return number if write["update"]["kind"] == "insert" else (write.get("before") or {}).get("born")
-
-    def is_hidden(self, value: Value, forms: dict[tuple[str, int], Row], rows: dict[str, list[Row]]) -> bool:
-        """Whether a value that has left a replica may only have lost to one of an insert that was made apart."""
-        if value[1] not in self.writes:
-            return False
-        write = self.writes[value[1]]
-        if "forms" not in rows:
-            return any(it["update"]["kind"] == "insert" for it in self.rivals(write))
-        form = forms.get(tuple(write["update"]["key"]))
-        return bool(form) and (not self.origin(value[1]) or self.origin(value[1]) != self.origin(form[value[0]]))
 
     def is_sound(self, edge: str, start: float, end: float) -> bool:
         """Whether the edge ran, with room and with no link of the cluster cut, from well before `start` to `end`."""
@@ -276,32 +244,35 @@ class Judge:
             self.hold("no_crash", fault["kind"] != "crashed", str(fault))
 
     def overruled(self) -> None:
-        """An insert that no delete can have seen keeps its row there, or is reported."""
-        listed = (row for read in self.reads for row in read.get("undelivered", ()) if row["reason"] == "overruled")
-        reported = {int(number) for row in listed for number in re.findall(r"born\D+(\d+)", str(row))}
-        deleted = {tuple(it["update"]["key"]) for it in self.writes.values() if it["update"]["kind"] == "delete"}
+        """A phone's insert that is gone, and that no write can have replaced, is reported. The latest stands."""
+        reported = self.reported
+        replaced = {value for write in self.writes.values() for value in self.replaced(write)}
         for quiet in self.agreements:
             for form in quiet["rows"]["forms"]:
-                # A loser shows again if the winner alone is deleted.
-                is_right = form["born"] not in reported or key_of(form) in deleted
-                self.hold("only_losers_overruled", is_right, f"at {quiet['start']}: {form['born']}")
-            there = {key_of(form) for form in quiet["rows"]["forms"]}
-            for insert in (it for it in self.owed_once(quiet) if it["update"]["kind"] == "insert"):
-                number, key = insert["update"]["id"], insert["update"]["key"]
-                others = [it for it in self.writes.values() if it["update"]["key"] == key and it is not insert]
-                others = [it for it in others if it["ok"] is not False and it["start"] < quiet["start"]]
-                if self.may_be_deleted(insert, others):
-                    continue
-                is_crowded = sum(it["update"]["kind"] == "insert" for it in others) >= REMEMBERED
-                stands = tuple(key) in there or (is_crowded and number in reported)
-                self.hold("unseen_insert_stands", stands, f"at {quiet['start']}: insert {number}")
+                self.hold("only_losers_overruled", form["born"] not in reported, f"at {quiet['start']}: {form['born']}")
+            self.latest_stands(quiet)
+        for number, write in self.writes.items():
+            end = next((it["start"] for it in self.agreements if it["start"] > write["end"]), None)
+            if not (end and "after" in write and write["update"]["kind"] == "insert" and self.keeps_disk(write, end)):
+                continue
+            unsure = (it for it in self.rivals(write) if "before" not in it and write["start"] < it["start"] < end)
+            quiet = next(it for it in self.agreements if it["start"] == end)
+            stands = any(form["born"] == number for form in quiet["rows"]["forms"])
+            if not (stands or ("born", number) in replaced or any(unsure)):
+                self.hold("overruled_is_reported", number in reported, f"{write['node']}: insert {number}")
 
-    def may_be_deleted(self, insert: Entry, others: list[Entry]) -> bool:
-        return any(it["update"]["kind"] == "delete" and self.may_see(it, insert) for it in others)
-
-    def may_see(self, write: Entry, insert: Entry) -> bool:
-        """A phone's insert leaves it no sooner than its next sync."""
-        if write["node"] == insert["node"] or "before" not in insert:
-            return write["end"] > insert["start"]
-        syncs = (it["start"] for it in self.of["sync"] if it["node"] == insert["node"] and it["end"] > insert["start"])
-        return write["end"] > min(syncs, default=NEVER)
+    def latest_stands(self, quiet: Entry) -> None:
+        """With right clocks, a key's last insert is its row, unless a delete has seen it."""
+        if any(fault["kind"] == "clock" for fault in self.of["fault"]):
+            return
+        forms = {key_of(form): form["born"] for form in quiet["rows"]["forms"]}
+        begun = [it for it in self.writes.values() if it["ok"] is not False and it["start"] < quiet["start"]]
+        for insert in (it for it in self.owed_once(quiet) if it["update"]["kind"] == "insert"):
+            number, key = insert["update"]["id"], insert["update"]["key"]
+            others = [it for it in begun if it["update"]["key"] == key and it is not insert]
+            later = [it for it in others if not it["ok"] or it["end"] > insert["start"]]
+            deletes = (it for it in later if it["update"]["kind"] == "delete")
+            if not any(it["update"]["kind"] == "insert" for it in later) and not any(
+                "before" not in it or ("born", number) in self.replaced(it) for it in deletes
+            ):
+                self.hold("latest_insert_stands", forms.get(tuple(key)) == number, f"at {quiet['start']}: {number}")

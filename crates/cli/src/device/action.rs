@@ -245,7 +245,7 @@ fn status(device: &Device) -> Result<Answer> {
     }
     if status.overruled > 0 {
         text += &format!(
-            "\nOverruled: {}. These inserts lost to later inserts of their keys. `undelivered` lists them.",
+            "\nOverruled: {}. These writes lost to later ones of their rows. `undelivered` lists them.",
             status.overruled
         );
     }

@@ -10,6 +10,7 @@ mod history;
 mod once;
 mod postgresql;
 mod refused;
+mod reload;
 mod rows;
 mod sink;
 mod sql;
@@ -24,7 +25,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow};
-use driftwood_client::{Client, Error, api::ExportSource};
+use driftwood_client::{Client, Error, Profile, api::ExportSource};
 use driftwood_flow::App;
 use driftwood_protocol::export::{Destination, ExportError, Page};
 use serde_json::json;
@@ -74,6 +75,8 @@ struct Exporter<'a> {
     drainers: BTreeMap<u16, Drainer>,
     pages: Sender<Fetched>,
     exported: u64,
+    /// The generation in which it has made sure that no [`reload`] is left to do.
+    reloaded: u64,
 }
 
 pub fn run(options: &Options, connection: &Connection) -> Result<()> {
@@ -129,6 +132,7 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
         drainers,
         pages,
         exported: 0,
+        reloaded: 0,
     };
     exporter.learn(source)?;
     exporter.sink.retry_refused(&exporter.vocabulary)?;
@@ -211,6 +215,13 @@ impl Exporter<'_> {
         }
         let pages = Vec::from_iter(fetched.iter().filter(|it| !it.is_claim).map(|it| &it.page));
         pages.iter().try_for_each(|page| self.check_is_named(page))?;
+        // By now an edge has turned the other destination away.
+        if let Some(generation) = pages.iter().map(|it| it.destination.generation).max()
+            && self.reloaded < generation
+        {
+            self.reload().context("cannot read the rows of the tables that devices write")?;
+            self.reloaded = generation;
+        }
         // An edge may name another commit than the last one seen here. Only the database can tell if it has that.
         if pages.iter().any(|page| !page.is_empty() || page.destination != self.destination) {
             let commit = self.sink.commit(&self.vocabulary, &pages)?;
@@ -218,6 +229,16 @@ impl Exporter<'_> {
             self.exported += commit.updates;
         }
         Ok(())
+    }
+
+    fn reload(&mut self) -> Result<()> {
+        if !self.sink.must_reload()? {
+            return Ok(());
+        }
+        let edges = self.drainers.values().map(|it| it.url.clone()).collect();
+        let profile = Profile { edges, ..self.connection.access.administrator()? };
+        let mut client = Client::new(&profile)?.with_patience(self.connection.patience);
+        reload::run(&mut client, &mut self.sink, &self.vocabulary)
     }
 
     /// Fails if the edge waits for a take-over, as after a restore. That would forgive lost commits, so
@@ -261,7 +282,7 @@ impl Exporter<'_> {
         if self.claimed.len() > self.drainers.len() / 2 {
             let others = self.claimed.values().filter(|_| self.options.take_over);
             let generation = others.max().map_or(1, |it| it.saturating_add(1));
-            self.destination = self.sink.raise_generation(generation)?;
+            self.destination = self.sink.raise_generation(generation, self.options.take_over)?;
         }
         Ok(())
     }

@@ -3,11 +3,11 @@
 //! Writes come in any order, so the table `driftwood_export_rows` keeps each key's state, deleted or not.
 //! Invariant: the application's table has the rows of those states, but for any that it has refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result};
-use driftwood::lattice::{Lattice, RowState};
-use driftwood_flow::{Column, Key, Relation, RelationId, Row, RowWrite, Type, Value};
+use driftwood::lattice::RowState;
+use driftwood_flow::{Calendar, Column, Key, Relation, RelationId, Row, RowWrite, Type, Value};
 
 use super::sink::Transaction;
 
@@ -38,19 +38,73 @@ impl Table {
     /// Merges `writes`, each as a key with its state.
     pub fn merge(&self, writes: &[(Key, Value)], transaction: &mut dyn Transaction) -> Result<()> {
         for writes in writes.chunks(ROWS_MAX) {
-            let mut states = BTreeMap::<_, RowState<Value>>::new();
+            let mut by_key = BTreeMap::<_, Vec<_>>::new();
             for (encoded, _) in writes {
                 let write = RowWrite::decode(self.id, encoded).context("a row is damaged")?;
-                states.entry(postcard::to_stdvec(&write.key)?).or_default().merge(&write.state);
+                by_key.entry(postcard::to_stdvec(&write.key)?).or_default().push(write.state);
             }
-            let keys = Vec::from_iter(states.keys().cloned());
-            for (key, state) in transaction.row_states(self.id, &keys)? {
-                states.entry(key).or_default().merge(&postcard::from_bytes(&state)?);
-            }
-            let encode = |(key, state)| Ok((key, postcard::to_stdvec(&state)?));
-            let stored = states.into_iter().map(encode).collect::<Result<Vec<_>>>()?;
+            let keys = Vec::from_iter(by_key.keys().cloned());
+            let before = BTreeMap::from_iter(transaction.row_states(self.id, &keys)?);
+            let merged = |(key, writes): (Vec<u8>, Vec<_>)| {
+                let mut state =
+                    before.get(&key).map(|it| decode(it)).transpose()?.unwrap_or_default();
+                state.absorb(&writes);
+                Ok((key, state.encode()))
+            };
+            let stored = by_key.into_iter().map(merged).collect::<Result<Vec<_>>>()?;
             transaction.set_row_states(self.id, &stored)?;
             self.show(stored, transaction)?;
+        }
+        Ok(())
+    }
+
+    /// Takes in the edges' `states`, and returns their stored keys. If the cluster `is_restored`, each replaces its
+    /// key's own. A row changes only by what the destination lacked.
+    pub fn load(
+        &self,
+        states: &[RowWrite],
+        is_restored: bool,
+        transaction: &mut dyn Transaction,
+    ) -> Result<Vec<Vec<u8>>> {
+        let keys = states.iter().map(|it| postcard::to_stdvec(&it.key));
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        let before = BTreeMap::from_iter(transaction.row_states(self.id, &keys)?);
+        let (mut stored, mut shown) = (Vec::new(), Vec::new());
+        for (key, RowWrite { state: theirs, .. }) in keys.iter().zip(states) {
+            let mut state = before.get(key).map(|it| decode(it)).transpose()?.unwrap_or_default();
+            let is_news = !state.has(theirs);
+            state.absorb([theirs]);
+            shown.extend(is_news.then(|| (key.clone(), state.encode())));
+            stored.push((key.clone(), if is_restored { theirs } else { &state }.encode()));
+        }
+        transaction.set_row_states(self.id, &stored)?;
+        self.show(shown, transaction).map(|()| keys)
+    }
+
+    /// Has any insert beat the keys that are not `loaded`, and that the edges would have by their `calendar`.
+    pub fn demote_others(
+        &self,
+        loaded: &HashSet<Vec<u8>>,
+        calendar: Calendar,
+        transaction: &mut dyn Transaction,
+    ) -> Result<()> {
+        let mut after = Vec::new();
+        while let mut keys = transaction.row_keys(self.id, &after, ROWS_MAX)?
+            && let Some(last) = keys.last()
+        {
+            after.clone_from(last);
+            keys.retain(|it| !loaded.contains(it));
+            let mut demoted = Vec::new();
+            for (key, state) in transaction.row_states(self.id, &keys)? {
+                if !self
+                    .relation
+                    .retention
+                    .has_closed(&postcard::from_bytes::<Key>(&key)?, calendar)
+                {
+                    demoted.push((key, decode(&state)?.as_oldest().encode()));
+                }
+            }
+            transaction.set_row_states(self.id, &demoted)?;
         }
         Ok(())
     }
@@ -75,12 +129,16 @@ impl Table {
     fn show(&self, stored: Vec<Stored>, transaction: &mut dyn Transaction) -> Result<()> {
         let outcome = |(stored_key, state): Stored| {
             let key: Key = postcard::from_bytes(&stored_key)?;
-            let row = self.relation.row_in(&key, &postcard::from_bytes(&state)?);
+            let row = self.relation.row_in(&key, &decode(&state)?);
             Ok(Outcome { stored_key, key, row })
         };
         let outcomes = stored.into_iter().map(outcome).collect::<Result<Vec<_>>>()?;
         transaction.put_rows(&self.relation, &outcomes)
     }
+}
+
+fn decode(state: &[u8]) -> Result<RowState<Value>> {
+    RowState::decode(state).with_context(|| format!("a state in {TABLE} is damaged"))
 }
 
 /// `table` with one more column, for [`Outcome::note`].

@@ -69,6 +69,12 @@ struct State {
     /// The names of the columns that each device table has been given.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     columns: BTreeMap<RelationId, BTreeSet<String>>,
+    /// It has taken the export over, and has not [read](super::reload) the device tables since.
+    #[serde(default)]
+    must_reload: bool,
+    /// The cluster's restore when it last did.
+    #[serde(default)]
+    restoration: u64,
 }
 
 impl State {
@@ -158,13 +164,41 @@ impl Sink {
     }
 
     pub fn destination(&mut self) -> Result<Destination> {
-        self.raise_generation(0)
+        self.raise_generation(0, false)
     }
 
-    pub fn raise_generation(&mut self, generation: u64) -> Result<Destination> {
-        self.transact(|State { destination, .. }, _| {
+    pub fn raise_generation(&mut self, generation: u64, takes_over: bool) -> Result<Destination> {
+        self.transact(|State { destination, must_reload, .. }, _| {
             destination.generation = generation.max(destination.generation);
+            *must_reload |= takes_over;
             Ok(*destination)
+        })
+    }
+
+    pub fn must_reload(&mut self) -> Result<bool> {
+        self.transact(|state, _| Ok(state.must_reload))
+    }
+
+    /// One step of a reload, which is told whether this `restoration` is new. `None` if the reload is over.
+    pub fn reload<T>(
+        &mut self,
+        app: &App,
+        table: RelationId,
+        restoration: u64,
+        step: impl Fn(rows::Table, bool, &mut dyn Transaction) -> Result<T>,
+    ) -> Result<Option<T>> {
+        self.transact(|state, transaction| {
+            let table = state.table_of_rows(app, table, transaction)?;
+            let is_restored = state.restoration != restoration;
+            state.must_reload.then(|| step(table, is_restored, transaction)).transpose()
+        })
+    }
+
+    pub fn end_reload(&mut self, restoration: Option<u64>) -> Result<()> {
+        self.transact(|state, _| {
+            (state.must_reload, state.restoration) =
+                (false, restoration.unwrap_or(state.restoration));
+            Ok(())
         })
     }
 
@@ -280,6 +314,8 @@ impl Sink {
                     destination,
                     tables: BTreeMap::new(),
                     columns: BTreeMap::new(),
+                    must_reload: false,
+                    restoration: 0,
                 });
             ensure!(
                 state.cluster == cluster,

@@ -132,6 +132,9 @@ pub fn report(
     if reply.expired > 0 {
         json["expired"] = reply.expired.into();
     }
+    if reply.overruled > 0 {
+        json["overruled"] = reply.overruled.into();
+    }
     if let Some((count, noun)) = written {
         json["written"] = count.into();
         text = format!("Wrote {}. {text}", counted(count, noun));
@@ -170,6 +173,10 @@ fn verdict(reply: &WriteReply, asked: Durability, seat: usize) -> String {
                 "Saved at edge {seat}, but not yet safe: no second edge has confirmed it. It will be passed on."
             )
         }
+    };
+    let state = match reply.overruled {
+        0 => state,
+        count => format!("{state} Overruled: {count}. Those rows had a later write, and keep it."),
     };
     match reply.expired {
         0 => state,

@@ -20,7 +20,9 @@ fn roles_of(method: &str, path: &str) -> Option<&'static [&'static str]> {
             | "/v1/backup/holdings",
         )
         | ("get", "/v1/backup")
-        | (_, "/v1/export" | "/v1/webhooks" | "/v1/webhooks/remove") => &["administrator"],
+        | (_, "/v1/export" | "/v1/export/rows" | "/v1/webhooks" | "/v1/webhooks/remove") => {
+            &["administrator"]
+        }
         (_, "/v1/charter" | "/v1/cluster" | "/v1/graph" | "/v1/ledgers/doubts" | "/v1/status") => {
             &["operator", "administrator"]
         }

@@ -6,7 +6,11 @@ use std::{
 };
 
 use driftwood_flow::{App, Claims, Key, RelationId, Replica, SliceHold, SliceWatch, Value};
-use driftwood_protocol::{Edge, Holdings, Millis, ReadToken, Refusal, Status, device::DeviceError};
+use driftwood_protocol::{
+    Edge, Holdings, Millis, ReadToken, Refusal, Stamp, Status,
+    device::DeviceError,
+    export::{RowsPage, RowsRequest},
+};
 
 use super::{Feed, feed::Streamed, inbox::Read};
 use crate::{api::ErrorCode, failure::Failure};
@@ -28,6 +32,14 @@ pub(crate) struct Committed<'a> {
 }
 
 impl Committed<'_> {
+    pub fn rows_for_export(&self, request: &RowsRequest) -> Option<RowsPage> {
+        self.edge.rows_for_export(request)
+    }
+
+    pub fn count_overruled(&self, stamp: &Stamp) -> u64 {
+        self.edge.count_overruled(stamp)
+    }
+
     pub fn replica(&self) -> &Replica {
         self.edge.replica()
     }

@@ -161,9 +161,9 @@ impl Driver {
             let first_request = self.shell.next_request;
             let (began, flow) = self.handle_group();
             self.hear_rules();
+            self.shell.tell_date(&mut self.edge);
             let sync_arrivals = self.take_requests();
             self.shell.found_if_allowed(&mut self.edge);
-            self.shell.tell_date(&mut self.edge);
             for rival in self.shell.outbox.directory().rival_restores() {
                 self.edge.note_rival_restore(rival, self.shell.now(), &mut self.shell.disk);
             }
@@ -378,9 +378,10 @@ impl Driver {
 impl Shell {
     fn tell_date(&self, edge: &mut Edge) {
         let now = SystemTime::now();
-        let unix_s = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        let since_1970 = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let unix_s = since_1970.as_secs();
         Date::in_utc(now).into_iter().for_each(|today| edge.set_date(today));
-        edge.set_time(unix_s);
+        edge.set_time(since_1970.as_millis() as u64);
         let uptime_s = driftwood_store::uptime_s().unwrap_or((self.now() / 1000).cast_signed());
         edge.measure_clock(unix_s.cast_signed(), uptime_s, self.identity.folder.file().founded);
     }

@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 
 use axum::{Extension, Json, body::Body, extract::State};
 use bytes::Bytes;
-use driftwood_protocol::{Caller, Refusal, Request, Response, Stage, export::DrainRequest};
+use driftwood_protocol::{
+    Caller, Refusal, Request, Response, Stage,
+    export::{DrainRequest, RowsRequest},
+};
 
 use super::{Pinned, Shared, body};
 use crate::{
@@ -59,6 +62,30 @@ pub(super) async fn drain(
         unreachable!("a drain is answered by Drained");
     };
     Ok(page.encode())
+}
+
+/// The next rows of an exported table that devices write, for a destination that takes over
+///
+/// Needs the role `administrator`, or one that is granted `EXPORT`. Only an edge that is current answers.
+#[utoipa::path(
+    post, path = "/v1/export/rows", tag = "operate",
+    request_body(description = "An encoded `RowsRequest`", content(("application/octet-stream"))),
+    responses((status = OK, description = "An encoded `RowsPage`", content(("application/octet-stream")))),
+)]
+pub(super) async fn rows(
+    State(service): Shared,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Bytes, Failure> {
+    require_exporter(&service, &caller)?;
+    let request = service.receive(body, body::SMALL_BYTES).await?;
+    require_exporter(&service.refreshed(), &caller)?;
+    let request = RowsRequest::decode(&request).map_err(Refusal::from)?;
+    let page = service.inbox.read(move |edge| match edge.is_current() {
+        true => Ok(edge.rows_for_export(&request).ok_or(Refusal::UnknownRelation)?),
+        false => Err(Failure::new(ErrorCode::CatchingUp, "this edge may lack rows; try another")),
+    });
+    Ok(page.await?.encode())
 }
 
 fn require_exporter(service: &Pinned, caller: &Caller) -> Result<(), Failure> {

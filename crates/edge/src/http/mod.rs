@@ -182,6 +182,7 @@ fn closed_routes() -> OpenApiRouter<Arc<Service>> {
         .routes(routes!(backup::backup))
         .routes(routes!(backup::holdings))
         .routes(routes!(export::source, export::drain))
+        .routes(routes!(export::rows))
         .routes(routes!(webhooks::list_webhooks, webhooks::add_webhook))
         .routes(routes!(webhooks::remove_webhook))
         .routes(routes!(sealing::seal))

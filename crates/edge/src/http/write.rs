@@ -70,7 +70,7 @@ pub(super) async fn write(
         Request::Write(caller.clone(), writes, wait.into())
     };
     let response = service.ask_to_write(&caller, &ops, &ColumnLists::default(), request).await?;
-    service.written(response, &dated.into_inner().unwrap_or_default())
+    service.written(response, &dated.into_inner().unwrap_or_default(), 0)
 }
 
 /// Stamp a write, so that it is safe to retry
@@ -122,7 +122,12 @@ pub(super) async fn commit(
     service.take_room(&caller, &body).await?;
     let stamp = Stamp::decode(&stamp).map_err(Refusal::from)?;
     let updates = stamp.updates();
-    let dated = service.perishable(updates.iter().map(|it| (it.cell.tally, &*it.cell.key)));
+    let mut dated = service.perishable(updates.iter().map(|it| (it.cell.tally, &*it.cell.key)));
+    dated.extend(stamp.row_expiries());
+    let overruled = match stamp.writes_rows_of(&service.app).then(|| stamp.clone()) {
+        Some(stamp) => service.inbox.read(move |edge| Ok(edge.count_overruled(&stamp))).await?,
+        None => 0,
+    };
     let request = Request::Commit(earlier.iter().fold(stamp, Stamp::after), wait.into());
     let response = match (service.inbox.request(request).await?, earlier) {
         (Response::Written(state, own), Some(earlier)) => {
@@ -132,7 +137,7 @@ pub(super) async fn commit(
         }
         (response, _) => response,
     };
-    service.written(response, &dated)
+    service.written(response, &dated, overruled)
 }
 
 impl Pinned {
@@ -179,7 +184,12 @@ impl Pinned {
         keys.filter_map(|(tally, key)| self.app.get(tally)?.expires_on(key)).collect()
     }
 
-    fn written(&self, response: Response, expiries: &[Date]) -> Result<Json<WriteReply>, Failure> {
+    fn written(
+        &self,
+        response: Response,
+        expiries: &[Date],
+        overruled: u64,
+    ) -> Result<Json<WriteReply>, Failure> {
         let agreed = self.charter.borrow().date;
         let Response::Written(state, token) = response else {
             unreachable!("a write is answered by Written");
@@ -188,6 +198,7 @@ impl Pinned {
             state: state.into(),
             token: self.keyring.keys().cipher.read_token(&token),
             expired: expiries.iter().filter(|&&date| Some(date) <= agreed).count() as u64,
+            overruled,
         }))
     }
 

@@ -44,7 +44,37 @@ impl Holder {
     /// Passes on `changes` of the feed of `table`.
     pub(super) fn follow_feed(&mut self, table: RelationId, changes: &Batch<Row>) {
         let keys = BTreeSet::from_iter(changes.iter().map(|(row, _)| key_of_version(row)));
+        if self.displaced_rows.is_some() {
+            self.note_displaced(table, changes, &keys);
+        }
         self.show_rows(table, keys);
+    }
+
+    /// The versions that downloads have replaced or deleted since the last call. It keeps none before the first.
+    pub fn take_displaced_rows(&mut self) -> Vec<RowWrite> {
+        self.displaced_rows.replace(Vec::new()).unwrap_or_default()
+    }
+
+    fn note_displaced(&mut self, table: RelationId, changes: &Batch<Row>, keys: &BTreeSet<Key>) {
+        let removed = changes.iter().filter(|it| it.1 == crate::graph::Sign::Removed);
+        let mut versions = Vec::from_iter(removed.map(|it| it.0.clone()));
+        if let Some(feed) = self.held.get(&table.feed()).and_then(|it| it.read(table.feed())) {
+            let contested = keys.iter().filter(|key| feed.with_prefix(key).nth(1).is_some());
+            versions.extend(contested.flat_map(|key| feed.with_prefix(key)));
+        }
+        let mut rows = BTreeMap::<_, State>::new();
+        let writes = versions.iter().filter_map(|it| RowWrite::decode(table, it));
+        for RowWrite { key, state, .. } in writes.filter(|it| it.state.is_present()) {
+            rows.entry((key, state.birth())).or_default().merge(&state);
+        }
+        let (mut displaced, mut sent) = (Vec::new(), BTreeMap::new());
+        for ((key, birth), state) in rows {
+            let now = sent.entry(key.clone()).or_insert_with(|| self.sent_row(table, &key));
+            if !now.is_present() || now.birth() != birth {
+                displaced.push(RowWrite { table, key, state });
+            }
+        }
+        self.displaced_rows.get_or_insert_default().append(&mut displaced);
     }
 
     /// Follows up on `relation` having been given an empty state.

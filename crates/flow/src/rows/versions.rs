@@ -9,8 +9,8 @@ use driftwood_lattice::{
     table::{Incarnation, Table, Transition},
 };
 
-use super::{State, write::decode_state};
-use crate::{Catalog, Derivation, Key, Relation, RelationId, Row, Support, Value};
+use super::{RowWrite, State, write::decode_state};
+use crate::{App, Catalog, Derivation, Key, Relation, RelationId, Row, Support, Value};
 
 /// The join of some versions, each of which ends with its state.
 pub(crate) fn join<'a>(versions: impl IntoIterator<Item = &'a Row>) -> State {
@@ -113,6 +113,14 @@ impl Catalog {
     /// All that it knows of one key of a device table.
     pub fn row_state(&self, table: RelationId, key: &Key) -> State {
         join(self.table(table.versions()).get(key).map(|(_, version)| version.row()))
+    }
+
+    /// Each version that it has of a row of one of the device tables of `app`.
+    pub fn row_writes(&self, app: &App) -> impl Iterator<Item = RowWrite> {
+        app.device_tables().flat_map(|table| {
+            let versions = self.table(table.versions()).incarnations();
+            versions.filter_map(move |(_, version)| RowWrite::decode(table, version.row()))
+        })
     }
 
     /// What the versions of that key take.

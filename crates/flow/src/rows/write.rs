@@ -1,10 +1,13 @@
 //! One write to one row of a device table, and how it travels: as its key, with its state as one more value.
 
+use std::collections::BTreeMap;
+
 use driftwood_lattice::Lattice;
 
 use super::State;
 use crate::{
     Edit, EditError, Key, Relation, RelationId, Row, Value,
+    app::digest,
     inputs::{check_key, check_row, check_update},
 };
 
@@ -29,11 +32,13 @@ impl RowWrite {
 
     /// The write that carries out `edit` on a row that is `known` so, at `clock_ms`. `None` if it changes nothing.
     ///
-    /// `inserter` names the writer, as for [`State::insert`].
+    /// Only an export may still have a row whose day `is_closed`, so a delete of one takes any earlier insert.
+    /// `inserter` names the writer, so that like inserts of one moment are not taken for one.
     pub fn of_edit(
         table: &Relation,
         edit: &Edit,
         known: &State,
+        is_closed: bool,
         clock_ms: u64,
         inserter: u32,
     ) -> Result<Option<Self>, EditError> {
@@ -43,7 +48,7 @@ impl RowWrite {
             Edit::Insert { row, .. } => {
                 check_row(table, row)?;
                 let values = ids.iter().copied().zip(row[table.key_len..].iter().cloned());
-                Some(known.insert(clock, inserter, values))
+                Some(known.insert(clock, inserter << 8 | u32::from(digest(row) as u8), values))
             }
             Edit::Update { columns, .. } => {
                 let checked = |(place, value): &(usize, Value)| {
@@ -57,6 +62,7 @@ impl RowWrite {
                 })?;
                 Some(state).filter(|_| !columns.is_empty())
             }
+            Edit::Delete { .. } if is_closed => known.insert(clock, inserter << 8, []).delete(),
             Edit::Delete { .. } => known.delete(),
         };
         let Some(state) = state else { return Ok(None) };
@@ -70,8 +76,12 @@ impl RowWrite {
 
     /// The key, and then the state.
     pub fn encode(&self) -> Row {
-        let bytes = postcard::to_stdvec(&self.state).expect("a state serializes");
-        Row::concat(&self.key, &[bytes.as_slice().into()])
+        Row::concat(&self.key, &[self.state.encode().as_slice().into()])
+    }
+
+    /// Tells it from every other write.
+    pub fn digest(&self) -> u64 {
+        digest(&(self.table, self.encode()))
     }
 
     /// Reads what [`Self::encode`] wrote.
@@ -88,8 +98,11 @@ impl RowWrite {
     /// Checks a write from elsewhere against `table`, which must have all the columns of every file.
     pub fn check(&self, table: &Relation) -> Result<(), EditError> {
         check_key(table, &self.key)?;
-        for (id, value) in self.state.held_values() {
-            let unknown = || EditError::OtherDefinition { table: table.name.clone() };
+        let unknown = || EditError::OtherDefinition { table: table.name.clone() };
+        if self.state.part_count() != 1 {
+            return Err(unknown());
+        }
+        for (id, value) in self.state.values() {
             check_update(
                 table,
                 table.key_len + table.heading.place(id).ok_or_else(unknown)?,
@@ -102,14 +115,13 @@ impl RowWrite {
     /// The columns of `table` that it writes, each by its name.
     pub fn named_values(&self, table: &Relation) -> Vec<(String, Value)> {
         let columns = table.columns[table.key_len..].iter().zip(table.heading.columns());
-        columns
-            .filter_map(|(it, &id)| Some((it.name.clone(), self.state.get(id)?.clone())))
-            .collect()
+        let values = BTreeMap::from_iter(self.state.values());
+        columns.filter_map(|(it, id)| Some((it.name.clone(), (*values.get(id)?).clone()))).collect()
     }
 }
 
 pub(crate) fn decode_state(value: &Value) -> Option<State> {
-    postcard::from_bytes(value.as_bytes()?).ok()
+    State::decode(value.as_bytes()?)
 }
 
 /// Text and bytes count by their length, a number by its digits, and any other value as 8.
@@ -133,8 +145,9 @@ impl Relation {
     /// The row that a key of this device table shows in `state`. A column that it has never had shows its default.
     pub fn row_in(&self, key: &[Value], state: &State) -> Option<Row> {
         let columns = self.columns[self.key_len..].iter().zip(self.heading.columns());
-        let values = columns.map(|(column, &id)| {
-            let value = state.get(id).unwrap_or(&column.default);
+        let written = BTreeMap::from_iter(state.values());
+        let values = columns.map(|(column, id)| {
+            let value = written.get(id).copied().unwrap_or(&column.default);
             // No honest writer leaves out a required column, and no reader expects a null in one.
             value.type_of().map_or(column.nullable, |ty| ty == column.ty).then(|| value.clone())
         });

@@ -27,11 +27,17 @@ pub fn pairs() -> Samples {
 
 /// Whatever three devices forge, edges that merge it in any order must agree, and be able to store it.
 pub fn rows(input: &[u8]) -> Option<()> {
-    let [a, b, c]: [RowState<Value>; 3] = postcard::from_bytes(input).ok()?;
+    let encoded: [&[u8]; 3] = postcard::from_bytes(input).ok()?;
+    let [a, b, c] = encoded.map(RowState::<Value>::decode);
+    let (a, b, c) = (a?, b?, c?);
     let all = a.joined(&b).joined(&c);
     assert_eq!(all, c.joined(&b).joined(&a));
     assert!([&a, &b, &c].iter().all(|it| all.covers(it)));
-    laws::check_encoding(&[all]).unwrap();
+    let mut stored = a.clone();
+    stored.absorb([&b, &c]);
+    for state in [all, stored] {
+        assert_eq!(RowState::decode(&state.encode()), Some(state));
+    }
     Some(())
 }
 
@@ -39,5 +45,5 @@ pub fn row_states() -> Samples {
     let cell = |column, text: &str| (ColumnId(column), Value::from(text));
     let row = RowState::default().insert(100, 7, [cell(1, "leak"), cell(2, "open")]);
     let writes = [row.update(200, [cell(2, "done")]).unwrap(), row.delete().unwrap(), row];
-    [("writes".to_owned(), postcard::to_stdvec(&writes).unwrap())].into()
+    [("writes".to_owned(), postcard::to_stdvec(&writes.map(|it| it.encode())).unwrap())].into()
 }

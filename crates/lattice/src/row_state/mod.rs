@@ -1,14 +1,14 @@
-//! One row that any number of writers edit.
+//! One row that any number of writers edit, none of whom has an entry of its own.
 //!
-//! A row is an observed-remove set of inserts: a delete removes just those that its writer has seen.
-//! Each value belongs to the inserts that its writer saw, and the row shows each column's latest value among
-//! those that stand. A writer's time is its clock, or one more than any time that it has seen.
+//! Each insert has a [`Birth`], whose time is its writer's clock, or one more than any birth that it has seen,
+//! a deleted one's included. An update or a delete names the birth that it saw. **The row is the latest insert,
+//! with the updates that name it, unless a delete names it.** Each column is a last-writer-wins register.
+//! An update that comes before its insert waits beside the row.
 //!
-//! Removed inserts are remembered, so that a retry cannot bring one back. One time serves for all those of one
-//! *inserter*. Only the [latest inserters](RowState::INSERTERS_MAX) are kept, and they count as having
-//! replaced all before them. A writer that only updates and deletes has no entry.
+//! Storage version 11 ranked writes by *lives*, and its programs still run beside these. So each write also has
+//! the life that they would have given it. [`lives`] has all that follows from that.
 //!
-//! Invariant: a state holds no value that a write has seen and replaced, so its size does not follow its history.
+//! Invariant: after [`RowState::absorb`], a state holds no value that is beaten. So its size follows the row.
 //!
 //! ```
 //! use driftwood_lattice::{Lattice, RowState, table::ColumnId};
@@ -18,57 +18,114 @@
 //! // Two writers edit it apart, one with a clock that is far behind. Both edits stand.
 //! let edits = [row.update(200, [(note, "big leak")]), row.update(5, [(done, "yes")])];
 //! let merged = RowState::join_all(edits.iter().flatten().chain([&row]));
-//! assert_eq!([note, done].map(|it| *merged.get(it).unwrap()), ["big leak", "yes"]);
+//! assert!(merged.values().map(|it| *it.1).eq(["big leak", "yes"]));
 //! ```
 
 mod encoding;
-mod inserter;
+mod fate;
+mod lives;
 
 use std::collections::BTreeMap;
 
-use self::{encoding::OLD_INSERTER, inserter::Inserter};
+use serde::{Deserialize, Serialize};
+
+pub use self::fate::Fate;
 use crate::{Lattice, table::ColumnId};
 
 /// What is known of one key. A write is a small state too.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RowState<V> {
-    /// The greatest time of any write, even one that has been removed.
-    time: u64,
-    /// The inserts up to this one are forgotten.
-    floor: Birth,
-    inserters: BTreeMap<u32, Inserter<V>>,
+    /// As a rule there is one.
+    parts: BTreeMap<Name, Part<V>>,
 }
 
-/// Names an insert.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// Names an insert, and ranks it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Birth {
     time: u64,
-    inserter: u32,
+    /// Orders the inserts of one time, so that their values are not mixed. All but its low byte names the writer.
+    #[serde(with = "postcard::fixint::le")]
+    tag: u32,
 }
 
-impl<V> RowState<V> {
-    /// Of how many writers a row remembers the inserts.
-    pub const INSERTERS_MAX: usize = 32;
+/// What a write applies to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Name {
+    /// It is even for a delete.
+    life: u64,
+    /// Only an update of version 11 has none.
+    birth: Option<Birth>,
+}
+
+/// The writes of one name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Part<V> {
+    origin: Origin,
+    cells: Cells<V>,
+}
+
+/// Each column's time and value.
+type Cells<V> = BTreeMap<ColumnId, (u64, V)>;
+
+/// What is known of the insert that a part names. A later variant knows more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Origin {
+    /// Neither it nor its delete has come, but only updates.
+    Awaited,
+    /// A program of version 11 has written it or passed it on. It may be older than an insert that it has seen.
+    Old,
+    /// The same, but it is known to be later than all that it has seen.
+    Unknown,
+    /// Its writer knew of no other.
+    First,
+    /// It, or a run of its writer's inserts that it ends, has replaced `parent`. That line began with the one whose tag is `root`, if known.
+    After { parent: Option<Birth>, root: Option<[u8; 4]> },
+}
+
+impl Birth {
+    fn writer(self) -> u32 {
+        self.tag >> 8
+    }
+}
+
+impl Name {
+    fn is_deleted(self) -> bool {
+        self.life.is_multiple_of(2)
+    }
+
+    fn rank(self) -> (Option<Birth>, bool) {
+        (self.birth, self.is_deleted())
+    }
+
+    fn born(self) -> u64 {
+        self.birth.map_or(0, |it| it.time)
+    }
 }
 
 impl<V: Clone + Ord> RowState<V> {
-    /// The write that puts these values in place of the row. `inserter` names the writer, which must have seen
-    /// its own earlier inserts of this key, or have a later `clock`.
+    /// The write that puts these values in place of the row. The low byte of `tag` should be a hash of them, and
+    /// the rest a hash of the writer, which must have seen its own earlier inserts.
     #[must_use]
     pub fn insert(
         &self,
         clock: u64,
-        inserter: u32,
+        tag: u32,
         values: impl IntoIterator<Item = (ColumnId, V)>,
     ) -> Self {
-        let (time, values) = (self.next_time(clock), Vec::from_iter(values));
-        // It overwrites the inserts that it has seen. To remove them would lose the edits that it has not.
-        let mut write = self.edit(time, &values);
-        let own = write.inserters.entry(inserter).or_default();
-        own.born = time;
-        own.write(time, time, &values);
-        write.tidy();
-        write
+        let seen = self.parts.keys().map(|it| it.born()).max().unwrap_or(0);
+        let time = clock.max(seen.saturating_add(1));
+        let birth = Birth { time, tag };
+        let origin = self.shown().map_or(Origin::First, |(name, origin)| {
+            let is_own = name.birth.map(Birth::writer) == Some(birth.writer());
+            let parent = match origin {
+                Origin::First if is_own => None,
+                Origin::After { parent, .. } if is_own => parent,
+                _ => name.birth,
+            };
+            Origin::After { parent, root: origin.root(name) }
+        });
+        let name = Name { life: self.life_of_insert(time), birth: Some(birth) };
+        Self::of(name, origin, values.into_iter().map(|(id, it)| (id, (time, it))).collect())
     }
 
     /// The write that changes some columns. `None` unless the row [is present](Self::is_present).
@@ -77,142 +134,159 @@ impl<V: Clone + Ord> RowState<V> {
         clock: u64,
         values: impl IntoIterator<Item = (ColumnId, V)>,
     ) -> Option<Self> {
-        self.is_present().then(|| self.edit(self.next_time(clock), &Vec::from_iter(values)))
+        let (name, _) = self.shown().filter(|it| !it.0.is_deleted())?;
+        let cells = self.cells();
+        // Each column has its own time, so a fast clock spoils only those that it has written.
+        let seen = |id| cells.get(&id).map_or(name.born(), |it| it.0);
+        let timed = |(id, value)| (id, (clock.max(seen(id).saturating_add(1)), value));
+        Some(Self::of(name, Origin::Awaited, values.into_iter().map(timed).collect()))
     }
 
     /// The write that removes the row. `None` unless it [is present](Self::is_present).
     pub fn delete(&self) -> Option<Self> {
-        self.is_present().then(|| self.write(self.time, |it| Inserter::removed(it.latest())))
+        let life = self.shown().filter(|it| !it.0.is_deleted())?.0.life.checked_add(1)?;
+        let (Name { birth, .. }, origin) = self.latest()?;
+        Some(Self::of(Name { life, birth }, origin.max(Origin::Unknown), Cells::new()))
     }
 
-    /// Whether there is a row to show. Of a write: whether it is an insert.
-    pub fn is_present(&self) -> bool {
-        self.inserters.values().any(Inserter::stands)
+    /// The same row, as an insert that every other beats. Nothing if there is no row.
+    #[must_use]
+    pub fn as_oldest(&self) -> Self {
+        let name = Name { life: 1, birth: Some(Birth { time: 0, tag: 0 }) };
+        let cells = self.values().map(|(id, value)| (id, (0, value.clone()))).collect();
+        if self.is_present() { Self::of(name, Origin::Unknown, cells) } else { Self::default() }
     }
 
-    /// Of a write: whether it is an update.
-    pub fn is_update(&self) -> bool {
-        !self.is_present() && self.held_values().next().is_some()
-    }
-
-    /// The value that `column` shows, or that an update gives it.
-    pub fn get(&self, column: ColumnId) -> Option<&V> {
-        let cells = self.shown().flat_map(|it| it.cells.range((column, 0)..=(column, u64::MAX)));
-        // Of equal times this takes the latest insert's, so two inserts are not mixed.
-        cells.max_by_key(|((_, born), (time, _))| (time, born)).map(|(_, (_, value))| value)
-    }
-
-    /// Every such value, in the order of the columns' ids.
-    pub fn values(&self) -> impl Iterator<Item = (ColumnId, &V)> {
-        let mut columns =
-            Vec::from_iter(self.shown().flat_map(|it| it.cells.keys().map(|it| it.0)));
-        columns.sort_unstable();
-        columns.dedup();
-        columns.into_iter().filter_map(|column| Some((column, self.get(column)?)))
-    }
-
-    /// Every value that it holds, shown or not.
-    pub fn held_values(&self) -> impl Iterator<Item = (ColumnId, &V)> {
-        let cells = self.inserters.values().flat_map(|it| &it.cells);
-        cells.map(|(&(column, _), (_, value))| (column, value))
-    }
-
-    /// The latest insert that stands.
-    pub fn birth(&self) -> Option<Birth> {
-        let standing = self.inserters.iter().filter(|(_, it)| it.stands());
-        standing.map(|(&inserter, it)| Birth { time: it.born, inserter }).max()
-    }
-
-    /// Whether so many writers have made later inserts that this one is forgotten.
-    pub fn has_forgotten(&self, birth: Birth) -> bool {
-        birth <= self.floor
-    }
-
-    /// Whether it has taken its writer's last `insert` to no visible effect, though no write is known to have seen
-    /// that: it is forgotten, or each of its columns shows a later value that was written apart.
-    pub fn overrules(&self, insert: &Self) -> bool {
-        let Some(birth @ Birth { time, inserter }) = insert.birth() else { return false };
-        let known = self.inserters.get(&inserter);
-        let cells = known.into_iter().flat_map(|it| &it.cells);
-        let own = cells.filter(|((_, born), (at, _))| (*born, *at) == (time, time));
-        let shows = own.map(|(&(column, _), (_, value))| {
-            self.get(column).is_some_and(|shown| std::ptr::eq(shown, value))
-        });
-        // A writer that had forgotten an earlier insert, and whose clock went back, is behind its own.
-        let is_behind = known.is_some_and(|it| it.latest() > time);
-        // The old form does not tell what a later write had seen.
-        let has_lost =
-            shows.reduce(|a, b| a || b).map_or(is_behind || inserter == OLD_INSERTER, |any| !any);
-        let differs = insert.values().any(|(column, value)| self.get(column) != Some(value));
-        self.has_forgotten(birth) || has_lost && differs
-    }
-
-    /// Whether no write has reached this key.
-    pub fn is_unwritten(&self) -> bool {
-        self.time == 0
-    }
-
-    /// The greatest time of any write. It never falls.
-    pub fn time(&self) -> u64 {
-        self.time
-    }
-
-    fn next_time(&self, clock: u64) -> u64 {
-        clock.max(self.time.saturating_add(1))
-    }
-
-    fn shown(&self) -> impl Iterator<Item = &Inserter<V>> {
-        let is_present = self.is_present();
-        self.inserters.values().filter(move |it| it.stands() || !is_present)
-    }
-
-    /// Gives `values` to every insert that is not removed, since a delete elsewhere may leave any one of them.
-    /// It repeats the removals, which may reach some replica later.
-    fn edit(&self, time: u64, values: &[(ColumnId, V)]) -> Self {
-        self.write(time, |seen| {
-            let mut edit = Inserter::removed(seen.removed);
-            edit.write(seen.latest(), time, values);
-            edit
-        })
-    }
-
-    fn write(&self, time: u64, to_each: impl Fn(&Inserter<V>) -> Inserter<V>) -> Self {
-        let inserters = self.inserters.iter().map(|(&name, it)| (name, to_each(it))).collect();
-        let mut write = Self { time, floor: self.floor, inserters };
-        write.tidy();
-        write
-    }
-
-    /// Drops what is removed, beaten or forgotten.
-    fn tidy(&mut self) {
-        if self.inserters.len() > Self::INSERTERS_MAX {
-            let latest = |(&inserter, it): (_, &Inserter<V>)| Birth { time: it.latest(), inserter };
-            let mut births = Vec::from_iter(self.inserters.iter().map(latest));
-            births.sort_unstable();
-            self.floor = self.floor.max(births[births.len() - 1 - Self::INSERTERS_MAX]);
+    /// Merges `others`, and drops every value that can no longer show. Whoever stores a state uses this.
+    pub fn absorb<'a>(&mut self, others: impl IntoIterator<Item = &'a Self>)
+    where
+        V: 'a,
+    {
+        // An old update names only a life. It must meet its insert before a later life drops it.
+        let (mut by_life, mut updates) = (BTreeMap::<_, Self>::new(), Vec::new());
+        for other in others {
+            match other.is_update() && other.parts.keys().all(|it| it.birth.is_some()) {
+                true => updates.push(other),
+                false => _ = by_life.entry(other.life()).or_default().merge(other),
+            }
         }
-        let floor = self.floor;
-        self.inserters.retain(|&name, inserter| {
-            inserter.tidy(floor.time.saturating_sub((name > floor.inserter).into()));
-            inserter.latest() > 0
+        for mut life in by_life.into_values() {
+            life.tidy();
+            self.merge(&life);
+            self.tidy();
+        }
+        updates.into_iter().for_each(|update| _ = self.merge(update));
+        self.tidy();
+    }
+
+    /// Whether there is a row to show.
+    pub fn is_present(&self) -> bool {
+        self.shown().is_some_and(|it| !it.0.is_deleted())
+    }
+
+    /// Whether it has only updates, and no insert or delete.
+    pub fn is_update(&self) -> bool {
+        self.latest().is_none() && !self.is_unwritten()
+    }
+
+    /// Whether nothing at all is known of the key.
+    pub fn is_unwritten(&self) -> bool {
+        self.parts.is_empty()
+    }
+
+    /// How many inserts its writes name. One write names one.
+    pub fn part_count(&self) -> usize {
+        self.parts.len()
+    }
+
+    /// The row's values, or else an update's, in the order of the columns' ids.
+    pub fn values(&self) -> impl Iterator<Item = (ColumnId, &V)> {
+        self.cells().into_iter().map(|(column, (_, value))| (column, value))
+    }
+
+    /// The insert that the row shows, or that its delete has removed.
+    pub fn birth(&self) -> Option<Birth> {
+        self.shown()?.0.birth
+    }
+
+    /// The greatest time that it has.
+    pub fn time(&self) -> u64 {
+        let cells = self.parts.values().flat_map(|it| it.cells.values()).map(|it| it.0);
+        cells.chain(self.parts.keys().map(|it| it.born())).max().unwrap_or(0)
+    }
+
+    fn of(name: Name, origin: Origin, cells: Cells<V>) -> Self {
+        Self { parts: [(name, Part { origin, cells })].into() }
+    }
+
+    /// The inserts and deletes that have come, in the order of their lives.
+    fn arrived(&self) -> impl DoubleEndedIterator<Item = (Name, Origin)> {
+        let all = self.parts.iter().map(|(&name, part)| (name, part.origin));
+        all.filter(|it| it.1 != Origin::Awaited)
+    }
+
+    /// The latest insert, or its delete.
+    fn latest(&self) -> Option<(Name, Origin)> {
+        self.arrived().max_by_key(|it| it.0.rank())
+    }
+
+    /// Those of the row, or if only updates have come, those of the last.
+    fn cells(&self) -> BTreeMap<ColumnId, &(u64, V)> {
+        let name = self.shown().map(|it| it.0).or(self.parts.keys().next_back().copied());
+        let mut cells = BTreeMap::new();
+        let Some(name) = name.filter(|it| !it.is_deleted()) else { return cells };
+        for (&other, part) in &self.parts {
+            let applies = |time| other.birth == name.birth || other.lands_on(name, time);
+            for (&column, cell) in part.cells.iter().filter(|(_, cell)| applies(cell.0)) {
+                cells.entry(column).and_modify(|it| *it = cell.max(*it)).or_insert(cell);
+            }
+        }
+        cells
+    }
+
+    /// Drops what has lost both by its birth and by its life.
+    fn prune(&mut self) {
+        let winners = self.latest().zip(self.arrived().next_back());
+        let Some(((latest, _), (last, _))) = winners else { return };
+        self.parts.retain(|&name, part| match name.birth {
+            _ if name == latest || name == last => true,
+            None => {
+                part.cells.retain(|_, cell| name.life > last.life || name.lands_on(last, cell.0));
+                !part.cells.is_empty()
+            }
+            Some(_) => !name.is_deleted() && (name > last || name.rank() >= latest.rank()),
         });
     }
 }
 
 impl<V: Clone + Ord> Lattice for RowState<V> {
     fn merge(&mut self, other: &Self) -> bool {
-        let before = self.clone();
-        (self.time, self.floor) = (self.time.max(other.time), self.floor.max(other.floor));
-        for (&name, theirs) in &other.inserters {
-            self.inserters.entry(name).or_default().add(theirs);
+        let mut raised = Vec::new();
+        for (&name, Part { origin, cells }) in &other.parts {
+            let empty = || Part { origin: Origin::Awaited, cells: Cells::new() };
+            let part = self.parts.entry(name).or_insert_with(empty);
+            if part.origin < *origin {
+                part.origin = *origin;
+                raised.push((name, None));
+            }
+            for (&column, cell) in cells {
+                if part.cells.get(&column) < Some(cell) {
+                    part.cells.insert(column, cell.clone());
+                    raised.push((name, Some(column)));
+                }
+            }
         }
-        self.tidy();
-        *self != before
+        self.prune();
+        raised.iter().any(|(name, column)| {
+            self.parts
+                .get(name)
+                .is_some_and(|it| column.is_none_or(|id| it.cells.contains_key(&id)))
+        })
     }
 }
 
 impl<V> Default for RowState<V> {
     fn default() -> Self {
-        Self { time: 0, floor: Birth::default(), inserters: BTreeMap::new() }
+        Self { parts: BTreeMap::new() }
     }
 }

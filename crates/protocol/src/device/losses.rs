@@ -158,7 +158,7 @@ impl Device {
             return Ok(());
         }
         self.note_missed(disk, Missed::Reset);
-        self.settle_rows(disk);
+        self.settle_rows(disk, false);
         let mut seen = self.subscriptions.shown_levels(disk);
         OwnLevel::scan(disk, &self.app, |place, own| {
             seen.entry(place).or_default().merge(&own.level);

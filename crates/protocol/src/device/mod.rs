@@ -26,6 +26,7 @@ mod local_entries;
 mod local_levels;
 mod losses;
 mod outbox;
+mod own_inserts;
 mod own_levels;
 mod page;
 mod record;

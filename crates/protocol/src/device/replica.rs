@@ -475,7 +475,7 @@ impl Device {
             in_doubt: outbox.in_doubt(),
             waiting: outbox.waiting().len(),
             refused: outbox.refused(),
-            overruled: self.rows.overruled_count,
+            overruled: self.rows.overruled_count(),
             expired: self.expired,
             blind: self.blind,
             last_sync_ms: *last_sync_ms,
@@ -495,6 +495,7 @@ impl Device {
     /// Ends every call that changes anything.
     pub(super) fn conclude(&mut self, disk: &mut dyn Storage) {
         self.follow_calendar(disk, self.holder().calendar().agreed);
+        self.note_displaced_rows(disk);
         self.record.save(disk);
         self.tokens.sweep(disk, &self.record.outbox);
         self.step();

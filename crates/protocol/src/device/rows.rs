@@ -3,16 +3,19 @@
 //! Each goes to the outbox as an update. It is also kept here, and shown on top of what edges have sent,
 //! until they have sent a state that covers it. So a row never goes back while its write is on its way.
 //!
-//! Invariant: an insert leaves only once a download has it, or it is refused, or is kept as *overruled*.
+//! Invariant: a write that has had no effect is kept as *overruled*, unless the application has replaced it.
+//! The edge that takes a write says so. What a download shows of it may say so too.
 //! Cost: a record for each write that no download has reflected yet, and for each row of a local table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::{Edit, Holder, Key, RelationId, Row, RowWrite, Value};
-use driftwood_lattice::{Lattice, RowState};
+use driftwood_lattice::{Fate, Lattice, RowState};
 
-use super::{Device, DeviceError, Stage, WriteId, grants::Grant, local_entries};
-use crate::{OpenError, Storage, Update, storage::Space, stored};
+use super::{
+    Device, DeviceError, Stage, WriteId, grants::Grant, local_entries, own_inserts::OwnInsert,
+};
+use crate::{OpenError, Storage, SyncReply, Update, storage::Space, stored};
 
 const UNREFLECTED: &[u8] = b"own rows";
 const OVERRULED: &[u8] = b"overruled rows";
@@ -23,7 +26,8 @@ const LOCAL: &[u8] = local_entries::ROWS;
 pub(super) struct OwnRows {
     /// Each key's writes, oldest first.
     unreflected: BTreeMap<(RelationId, Key), Vec<OwnWrite>>,
-    pub overruled_count: u64,
+    /// The writes that are kept as overruled, by their calls and places.
+    overruled: BTreeSet<(WriteId, u32)>,
     /// The time of its last write to a key that it is not sent. The next is later, though the clock goes back.
     blind_ms: u64,
 }
@@ -34,6 +38,8 @@ struct OwnWrite {
     /// Its place in that call.
     place: u32,
     state: RowState<Value>,
+    /// It has been kept as overruled, though the application may have discarded that.
+    is_reported: bool,
 }
 
 impl OwnWrite {
@@ -55,24 +61,58 @@ impl OwnWrite {
             let (id, place) = name.last_chunk::<12>()?.split_first_chunk()?;
             let (id, place) = (u64::from_be_bytes(*id), u32::from_be_bytes(*place.first_chunk()?));
             let RowWrite { table, key, state } = decode(record)?;
-            all.push((table, key, Self { id: WriteId(id), place, state }));
+            all.push((table, key, Self { id: WriteId(id), place, state, is_reported: false }));
             Some(())
         })?;
         Ok(all)
     }
+
+    fn report(
+        &mut self,
+        (table, key): &(RelationId, Key),
+        overruled: &mut BTreeSet<(WriteId, u32)>,
+        disk: &mut dyn Storage,
+    ) {
+        if !std::mem::replace(&mut self.is_reported, true) {
+            self.save(OVERRULED, *table, key, disk);
+            overruled.insert((self.id, self.place));
+        }
+    }
+}
+
+/// Those of a key's `writes` that the application has not itself replaced, last first.
+fn standing(writes: &mut [OwnWrite]) -> impl Iterator<Item = &mut OwnWrite> {
+    let start = writes.iter().rposition(|it| !it.state.is_update()).unwrap_or(0);
+    let mut later = BTreeSet::new();
+    writes[start..].iter_mut().rev().filter(move |write| {
+        let count = later.len();
+        later.extend(write.state.values().map(|it| it.0));
+        later.len() > count || !write.state.is_update()
+    })
 }
 
 impl OwnRows {
     /// Reads them, and has a new `holder` show them.
     pub fn load(disk: &mut dyn Storage, holder: &mut Holder) -> Result<Self, OpenError> {
         let mut rows = Self::default();
+        holder.take_displaced_rows();
         for (table, key, write) in OwnWrite::load_all(UNREFLECTED, disk)? {
             rows.unreflected.entry((table, key)).or_default().push(write);
         }
         rows.unreflected.iter().for_each(|(place, writes)| show(holder, place, writes));
-        rows.overruled_count = OwnWrite::load_all(OVERRULED, disk)?.len() as u64;
+        let overruled = OwnWrite::load_all(OVERRULED, disk)?.into_iter();
+        rows.overruled = overruled.map(|(.., it)| (it.id, it.place)).collect();
         rows.blind_ms = stored::read(&Space::Device.key(&[BLIND]), "row time", disk).unwrap_or(0);
         load_local(disk, holder).map(|()| rows)
+    }
+
+    pub fn overruled_count(&self) -> u64 {
+        self.overruled.len() as u64
+    }
+
+    /// Whether this call has an overruled write that is not discarded.
+    pub fn has_overruled(&self, id: WriteId) -> bool {
+        self.overruled.range((id, 0)..=(id, u32::MAX)).next().is_some()
     }
 }
 
@@ -116,7 +156,7 @@ fn decode(record: &[u8]) -> Option<RowWrite> {
 }
 
 impl Device {
-    /// The name under which it now inserts rows.
+    /// Tells its inserts from like ones of the same moment.
     pub fn inserter(&self) -> u32 {
         let writer = (&self.record.subject, self.record.outbox.own_nonce(self.entropy));
         xxhash_rust::xxh3::xxh3_64(&stored::encode(&writer)) as u32
@@ -152,11 +192,17 @@ impl Device {
                 return Err(DeviceError::DayClosed(name()));
             }
             let after_ms = if self.is_blind_to(id, &key) { self.rows.blind_ms + 1 } else { 0 };
+            let is_closed = self.holder().has_closed(id, &key);
             let known =
                 known.entry((id, key)).or_insert_with_key(|it| self.holder().row_state(id, &it.1));
-            if let Some(write) =
-                RowWrite::of_edit(table, edit, known, clock_ms.max(after_ms), self.inserter())?
-            {
+            if let Some(write) = RowWrite::of_edit(
+                table,
+                edit,
+                known,
+                is_closed,
+                clock_ms.max(after_ms),
+                self.inserter(),
+            )? {
                 known.merge(&write.state);
                 writes.push(write);
             }
@@ -177,22 +223,42 @@ impl Device {
             _ = self.subscribe(disk, table);
             let holder = self.subscriptions.holder_mut();
             let mut shown = RowWrite { table, state: holder.own_row(table, &key), key };
-            shown.state.merge(&state);
+            shown.state.absorb([&state]);
             if self.app[table].is_local() {
                 save_local(disk, holder, shown);
                 continue;
             }
-            let write = OwnWrite { id, place, state };
+            let write = OwnWrite { id, place, state, is_reported: false };
             write.save(UNREFLECTED, table, &shown.key, disk);
             self.rows.unreflected.entry((table, shown.key.clone())).or_default().push(write);
             holder.set_own_row(shown);
         }
     }
 
-    /// Lets go of the writes that downloads now reflect, or never will.
-    pub(super) fn settle_rows(&mut self, disk: &mut dyn Storage) {
-        let Self { rows, subscriptions, record, .. } = self;
-        rows.unreflected.retain(|place @ (table, key), writes| {
+    /// Keeps the writes that `reply` calls overruled. Call it before taking in its receipts.
+    pub(super) fn note_overruled(&mut self, disk: &mut dyn Storage, reply: &SyncReply) {
+        if reply.overruled.is_empty() {
+            return;
+        }
+        let (OwnRows { unreflected, overruled, .. }, outbox) =
+            (&mut self.rows, &self.record.outbox);
+        let digests = BTreeSet::from_iter(&reply.overruled);
+        for (place @ (table, key), writes) in unreflected {
+            // One that is safe has arrived before.
+            for write in standing(writes).filter(|it| outbox.stage(it.id) == Stage::Saved) {
+                let sent = RowWrite { table: *table, key: key.clone(), state: write.state.clone() };
+                if digests.contains(&sent.digest()) {
+                    write.report(place, overruled, disk);
+                }
+            }
+        }
+    }
+
+    /// Lets go of the writes that downloads now reflect, or never will. They `are_current` after a whole sync
+    /// with an edge that reaches all others.
+    pub(super) fn settle_rows(&mut self, disk: &mut dyn Storage, are_current: bool) {
+        let Self { rows: OwnRows { unreflected, overruled, .. }, subscriptions, record, .. } = self;
+        unreflected.retain(|place @ (table, key), writes| {
             if subscriptions.is_dormant(table.feed()) {
                 return true;
             }
@@ -201,23 +267,42 @@ impl Device {
                 && app.sends_key(subscriptions.claims(), *table, key)
                 && !holder.has_closed(*table, key);
             let (sent, count) = (holder.sent_row(*table, key), writes.len());
-            // The application has itself replaced or deleted what earlier inserts wrote.
-            let last_whole = writes.iter().rfind(|it| !it.state.is_update());
-            let last_whole = last_whole.map(|it| (it.id, it.place));
-            writes.retain(|write| {
-                let (is_covered, stage) =
-                    (sent.covers(&write.state), record.outbox.stage(write.id));
-                if is_covered
-                    && last_whole == Some((write.id, write.place))
-                    && sent.overrules(&write.state)
-                    && stage != Stage::Refused
-                {
-                    write.save(OVERRULED, *table, key, disk);
-                    rows.overruled_count += 1;
+            let stage = |write: &OwnWrite| record.outbox.stage(write.id);
+            let awaits_insert = writes.iter().any(|it| {
+                it.state.is_present() && stage(it) != Stage::Refused && !sent.has(&it.state)
+            });
+            // `None` while it is on its way.
+            let fate = |write: &OwnWrite| match sent.has(&write.state) {
+                true => Some(sent.fate_of(&write.state))
+                    .filter(|&it| it != Fate::Waits || !awaits_insert),
+                // An edge of version 11 may have dropped what today's rule keeps.
+                false => (are_current
+                    && stage(write) == Stage::Folded
+                    && sent.has_outlived(&write.state))
+                .then_some(Fate::Overruled),
+            };
+            for write in standing(writes).filter(|it| stage(it) != Stage::Refused && is_sent) {
+                // Whoever has beaten an update or a delete may well have seen it.
+                let is_lost = |it| match it {
+                    Fate::Stands | Fate::Replaced => false,
+                    Fate::Beaten => write.state.is_present(),
+                    Fate::Waits | Fate::Overruled => true,
+                };
+                if fate(write).is_some_and(is_lost) {
+                    write.report(place, overruled, disk);
                 }
-                let stays =
-                    !is_covered && stage != Stage::Refused && (is_sent || stage == Stage::Saved);
+            }
+            writes.retain(|write| {
+                let stays = match stage(write) {
+                    Stage::Saved => true,
+                    Stage::Refused => false,
+                    _ => is_sent && fate(write).is_none(),
+                };
                 if !stays {
+                    let (birth, id) = (write.state.birth(), (write.id.0, write.place));
+                    if write.state.is_present() && sent.is_present() && sent.birth() == birth {
+                        OwnInsert { write: id, birth }.save(*table, key, disk);
+                    }
                     disk.delete(&write.disk_key(UNREFLECTED));
                 }
                 stays
@@ -227,6 +312,21 @@ impl Device {
             }
             !writes.is_empty()
         });
+    }
+
+    /// Keeps as overruled each insert of its own that a download has replaced with one that had not seen it.
+    pub(super) fn note_displaced_rows(&mut self, disk: &mut dyn Storage) {
+        for RowWrite { table, key, state } in self.subscriptions.holder_mut().take_displaced_rows()
+        {
+            let Some(own) = OwnInsert::take(table, &key, state.birth(), disk) else { continue };
+            let (fate, place) = (self.holder().sent_row(table, &key).fate_of(&state), (table, key));
+            let mut later = self.rows.unreflected.get(&place).into_iter().flatten();
+            if fate == Fate::Overruled && later.all(|it| it.state.is_update()) {
+                let (id, at) = (WriteId(own.write.0), own.write.1);
+                let mut write = OwnWrite { id, place: at, state, is_reported: false };
+                write.report(&place, &mut self.rows.overruled, disk);
+            }
+        }
     }
 
     /// The outbox and downloads hold values that have been overwritten since. Each sync erases those of the
@@ -268,26 +368,25 @@ impl Device {
         matches!(self.stage(write.id), Stage::InDoubt | Stage::Folded)
     }
 
-    /// The overruled inserts, in order, each with the id of its call.
+    /// The overruled writes, in order, each with the id of its call.
     pub(super) fn overruled_rows(
         &self,
         disk: &mut dyn Storage,
     ) -> Result<Vec<(WriteId, RowWrite)>, OpenError> {
-        if self.rows.overruled_count == 0 {
+        if self.rows.overruled.is_empty() {
             return Ok(Vec::new());
         }
         let all = OwnWrite::load_all(OVERRULED, disk)?.into_iter();
         Ok(all.map(|(table, key, it)| (it.id, RowWrite { table, key, state: it.state })).collect())
     }
 
-    /// Forgets the overruled inserts of one call, and says whether it had any.
+    /// Forgets the overruled writes of one call, and says whether it had any.
     pub(super) fn discard_overruled(&mut self, disk: &mut dyn Storage, id: WriteId) -> bool {
-        let (prefix, mut count) = (Space::Device.key(&[OVERRULED, &id.0.to_be_bytes()]), 0);
-        disk.scan(&prefix, &mut |_, _| count += 1);
-        if count > 0 {
-            disk.delete_prefix(&prefix);
-            self.rows.overruled_count -= count;
+        let had_any =
+            self.rows.overruled.extract_if((id, 0)..=(id, u32::MAX), |_| true).count() > 0;
+        if had_any {
+            disk.delete_prefix(&Space::Device.key(&[OVERRULED, &id.0.to_be_bytes()]));
         }
-        count > 0
+        had_any
     }
 }

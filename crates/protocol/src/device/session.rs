@@ -513,6 +513,9 @@ impl Device {
         if received.as_ref().is_ok_and(|&is_over| is_over) && session.outcome.is_none() {
             let last_sync_ms = self.record.last_sync_ms;
             session.outcome = Some(self.end_sync(now_ms, session, reply));
+            if session.outcome.is_some_and(|it| it.current) && !reply.may_lack_files {
+                self.settle_rows(disk, true);
+            }
             self.forget_beaten_values(disk, last_sync_ms);
         }
         if self.unreflected != unreflected {
@@ -563,6 +566,7 @@ impl Device {
         if !exchange.request.relay.question.is_empty() {
             return self.receive_answer(disk, session, exchange, reply);
         }
+        self.note_overruled(disk, reply);
         let sent = (&exchange.request, &exchange.extents[..]);
         let received = self.receive_receipts(disk, &mut session.deliveries, sent, reply)?;
         session.has_unshown |= received.has_unshown;
@@ -601,7 +605,7 @@ impl Device {
         }
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
         if session.deliveries.is_empty() {
-            self.settle_rows(disk);
+            self.settle_rows(disk, false);
         }
         if self.question(session).is_some() {
             return Ok(reply.catching_up);

@@ -39,8 +39,8 @@ pub struct Status {
     pub waiting: u64,
     /// How many of them are [refused](Stage::Refused), and not yet discarded.
     pub refused: u64,
-    /// How many inserts of rows showed none of their values when they were delivered, and are not yet discarded.
-    /// Each lost to later inserts of its key that had not seen it.
+    /// How many writes of rows have had no effect, and are not yet discarded. Each lost to a later write of its
+    /// key that had not seen it, or was made on a row that is gone.
     pub overruled: u64,
     /// How many were not yet safe when their day closed, in a tally that is not exported. They count nowhere,
     /// though they are handed over as ever.

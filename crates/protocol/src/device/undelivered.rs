@@ -37,8 +37,8 @@ pub enum Holdup {
     Waiting,
     /// It is [refused for good](Stage::Refused).
     Refused,
-    /// It is an insert whose values do not show: see [`Status::overruled`](super::Status::overruled).
-    /// The rest of its write counts as ever.
+    /// It has had no effect: see [`Status::overruled`](super::Status::overruled). If edges have declined a
+    /// call for its insert, all its operations have this reason. Otherwise only those that are overruled are listed.
     Overruled,
 }
 
@@ -55,7 +55,7 @@ impl Holdup {
 }
 
 impl Device {
-    /// The first writes after `after` that are not safe, each whole, or that have overruled inserts. Empty
+    /// The first writes after `after` that are not safe, each whole, or that have overruled rows. Empty
     /// if there are no more.
     pub fn undelivered(
         &self,
@@ -66,9 +66,9 @@ impl Device {
         let is_full = found.len() >= PAGE_UPDATES;
         let last = found.last().filter(|_| is_full).map_or(WriteId(u64::MAX), |it| it.write);
         for (write, row) in self.overruled_rows(disk)? {
-            if after < write && write <= last {
-                let insert = self.describe(write, Update::of_row(&row));
-                found.push(Undelivered { reason: Holdup::Overruled, ..insert });
+            if after < write && write <= last && self.holdup(write) == Holdup::Pending {
+                let lost = self.describe(write, Update::of_row(&row));
+                found.push(Undelivered { reason: Holdup::Overruled, ..lost });
             }
         }
         found.sort_by_key(|it| it.write);
@@ -111,9 +111,9 @@ impl Device {
     }
 
     /// Lets go of a write that is refused or waiting. It is never sent again. Given one that is in
-    /// doubt, it lets go of all those. Given one with overruled inserts, it forgets only those.
+    /// doubt, it lets go of all those. Given one with overruled rows, it forgets those too.
     pub fn discard(&mut self, disk: &mut dyn Storage, write: WriteId) -> Result<(), DeviceError> {
-        if self.discard_overruled(disk, write) {
+        if self.discard_overruled(disk, write) && self.holdup(write) == Holdup::Pending {
             self.conclude(disk);
             return Ok(());
         }
@@ -136,7 +136,7 @@ impl Device {
             Holdup::Refused => {}
         }
         let discarded = self.record.outbox.discard(disk, write);
-        self.settle_rows(disk);
+        self.settle_rows(disk, false);
         self.conclude(disk);
         discarded
     }
@@ -159,7 +159,11 @@ impl Device {
         let tally = relation.map_or_else(|| format!("#{number}"), |it| it.name.clone());
         let kind = relation.and_then(|it| it.tally_kind());
         let op = kind.unwrap_or(TallyKind::PnCounter).op(cell.lane, amount);
-        let (reason, operation, columns) = (self.holdup(write), op.name(), Vec::new());
+        let reason = match self.holdup(write) {
+            Holdup::Refused if self.rows.has_overruled(write) => Holdup::Overruled,
+            reason => reason,
+        };
+        let (operation, columns) = (op.name(), Vec::new());
         let table = relation.filter(|it| it.is_device_table());
         let Some((table, row)) = table.zip(RowWrite::decode(cell.tally, &cell.key)) else {
             return Undelivered { write, reason, tally, key: cell.key, op, operation, columns };

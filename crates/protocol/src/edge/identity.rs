@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use driftwood_flow::{Author, Key, RelationId};
+use driftwood_flow::Author;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -40,17 +40,6 @@ pub(super) struct Identity {
     /// Its disk was sound in the tenure just before, and came here with its witness.
     #[serde(skip)]
     pub has_only_moved: bool,
-    #[serde(skip)]
-    pub row_times: RowTimes,
-}
-
-/// The times that this run has given to rows whose writes may still wait for their adds, and so not show.
-/// The next write of such a key must be later, or two inserts would have one name.
-#[derive(Clone, Default)]
-pub(super) struct RowTimes {
-    pub by_key: BTreeMap<(RelationId, Key), u64>,
-    /// Those that show are dropped once there are more than this many.
-    pub sweep_above: usize,
 }
 
 /// The edge's own writer: its number, its ledger, and how far it has come.
@@ -62,11 +51,9 @@ pub(super) struct Stream {
 }
 
 impl Identity {
-    /// The name under which the next stamp inserts rows of device tables. A delete of one insert takes the earlier
-    /// ones of its name. So a stamp that is not `in_order`, but may be committed after later ones, has its own.
-    pub fn inserter(&self, in_order: bool) -> u32 {
-        let stamp = (!in_order).then_some(&self.author);
-        xxh3_64(&stored::encode(&(self.seat, self.process, stamp))) as u32
+    /// Tells the inserts of its next stamp into device tables from like ones of the same moment.
+    pub fn inserter(&self) -> u32 {
+        xxh3_64(&stored::encode(&(self.seat, self.process, &self.author))) as u32
     }
 
     /// Also says whether the disk incarnation carries on.
@@ -89,7 +76,6 @@ impl Identity {
             catching_up: true,
             may_vote: false,
             has_only_moved: false,
-            row_times: RowTimes::default(),
         };
         let stored = disk.get(&Space::Edge.key(&[])).map(|record| stored::decode::<Self>(&record));
         match stored.transpose().map_err(|_| OpenError::Damaged("identity"))? {

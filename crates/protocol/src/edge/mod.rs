@@ -225,7 +225,7 @@ impl Edge {
             roll_call,
             quorum,
             is_date_confirmed: false,
-            unix_s: None,
+            unix_ms: None,
             incarnation_history,
         };
         state.incarnation_history.begin_at(state.extent());

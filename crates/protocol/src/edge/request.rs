@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use driftwood_flow::{Changes, Claims, Edit, Key, RelationId, TallyOp, Value};
+use driftwood_flow::{App, Changes, Claims, Date, Edit, Key, RelationId, TallyOp, Value};
 use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
@@ -163,6 +163,9 @@ pub(crate) struct Origin {
     pub keepers: Vec<(EdgeId, [u8; 8])>,
     /// The SQL files, encrypted as for a device that relays them. Empty if every edge had them.
     pub files: Bytes,
+    /// For each date, how many of the stamp's row writes expire on it, beside those in its batch.
+    #[serde(skip)]
+    pub expiries: BTreeMap<Date, u64>,
 }
 
 impl Stamp {
@@ -192,6 +195,19 @@ impl Stamp {
         self.batch.iter().flat_map(|batch| batch.updates()).flat_map(|it| it.unpack()).collect()
     }
 
+    /// Whether it writes a device table of `app`.
+    pub fn writes_rows_of(&self, app: &App) -> bool {
+        app.device_tables().any(|it| self.declarations.contains(&app[it].declaration_digest()))
+    }
+
+    /// The date on which each of its row writes expires, but for those among its [updates](Self::updates).
+    pub fn row_expiries(&self) -> impl Iterator<Item = Date> {
+        self.origin
+            .expiries
+            .iter()
+            .flat_map(|(&date, &count)| std::iter::repeat_n(date, count as usize))
+    }
+
     /// The stamp as bytes, whose length depends neither on totals nor on the lengths in a set.
     pub fn encode(&self) -> Bytes {
         let padding = stored::padding_for(self.levels.values().copied())
@@ -200,7 +216,15 @@ impl Stamp {
         let (rests_on, priors) = (stored::encode(&self.rests_on), stored::encode(&self.priors));
         let declarations = stored::encode(&self.declarations);
         let origin = stored::encode(&self.origin);
-        let lists = if self.lists_deleted_keys { stored::encode(&true) } else { Bytes::new() };
+        let lists = match self.origin.expiries.is_empty() {
+            true if self.lists_deleted_keys => stored::encode(&true),
+            true => Bytes::new(),
+            false => {
+                [stored::encode(&self.lists_deleted_keys), stored::encode(&self.origin.expiries)]
+                    .concat()
+                    .into()
+            }
+        };
         [stored::encode(self), rests_on, priors, declarations, origin, lists, padding]
             .concat()
             .into()
@@ -220,9 +244,13 @@ impl Stamp {
             if is_padding(rest) { (Priors::default(), rest) } else { stored::decode_front(rest)? };
         let (declarations, rest) =
             if is_padding(rest) { (BTreeSet::new(), rest) } else { stored::decode_front(rest)? };
-        let (origin, rest) =
+        let (origin, rest): (Box<Origin>, _) =
             if is_padding(rest) { (Box::default(), rest) } else { stored::decode_front(rest)? };
-        let lists_deleted_keys = !is_padding(rest) && stored::decode_padded::<u8>(rest)? == 1;
+        let (lists_deleted_keys, rest) =
+            if is_padding(rest) { (false, rest) } else { stored::decode_front(rest)? };
+        let expiries =
+            if is_padding(rest) { BTreeMap::new() } else { stored::decode_padded(rest)? };
+        let origin = Box::new(Origin { expiries, ..*origin });
         Ok(Self { rests_on, priors, declarations, origin, lists_deleted_keys, ..stamp })
     }
 }

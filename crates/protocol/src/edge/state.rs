@@ -30,8 +30,8 @@ pub(super) struct State {
     pub incarnation_history: IncarnationHistory,
     /// Its own clock says that the charter's [date](super::days) is today.
     pub is_date_confirmed: bool,
-    /// What that clock last gave, in seconds since 1970.
-    pub unix_s: Option<i64>,
+    /// What that clock last gave, in milliseconds since 1970.
+    pub unix_ms: Option<u64>,
 }
 
 impl State {

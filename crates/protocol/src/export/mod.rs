@@ -12,9 +12,11 @@
 mod entry;
 mod page;
 mod round;
+mod rows;
 mod series;
 
 pub(crate) use entry::{Entry, Offset, Part};
 pub use page::{Backlog, Destination, DrainRequest, ExportStatus, Page, Receipt};
 pub use round::{Additions, ExportError, Round, WriterKey};
+pub use rows::{RowsPage, RowsRequest};
 pub use series::Series;

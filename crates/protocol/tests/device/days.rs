@@ -221,7 +221,7 @@ fn within_the_boot_of_its_last_sync_a_phone_follows_no_clock_back() {
             phone.device.set_time(&mut phone.disk, (date(0).days() * 24 + clock_h) * HOUR_S);
             phone.device.holder().calendar().today.unwrap().days() - date(0).days()
         };
-        cluster.edge_mut(0).set_time(((date(0).days() * 24 + edges) * HOUR_S) as u64);
+        cluster.edge_mut(0).set_time(((date(0).days() * 24 + edges) * HOUR_S * 1000) as u64);
         launch(&mut phone, 7, 100, own);
         phone.sync(&mut cluster, 0);
         let days = [day_1 - 1, day_1 + 1, day_1 + 25].map(|it| launch(&mut phone, 7, 100 + it, 0));

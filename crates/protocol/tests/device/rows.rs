@@ -101,6 +101,14 @@ impl Phone {
         text(self.device.holder().read(id(name)).unwrap().iter())
     }
 
+    fn overruled(&mut self) -> String {
+        let listed = self.device.undelivered(&mut self.disk, WriteId(0)).unwrap();
+        text(listed.into_iter().filter(|it| it.reason == Holdup::Overruled).map(|it| {
+            let values = it.key.iter().cloned().chain(it.columns.into_iter().map(|it| it.1));
+            Row::new(Vec::from_iter([it.operation.into()].into_iter().chain(values)))
+        }))
+    }
+
     #[track_caller]
     fn catch_up(&mut self, cluster: &mut Cluster, seat: u16) {
         cluster.run(1000);
@@ -210,56 +218,100 @@ fn an_edit_beats_what_it_has_seen_whatever_the_clocks_and_a_restored_phone_undoe
 }
 
 #[test]
-fn an_insert_that_no_delete_has_seen_stands_in_any_order_and_by_any_clock() {
+fn a_later_insert_stands_behind_any_number_of_saves_that_have_not_seen_it_and_an_earlier_is_reported()
+ {
     for (clock_ms, is_first) in [(0, false), (0, true), (9000, false), (9000, true)] {
         let (mut cluster, mut ada, mut bo) = two_with_a_form();
         for _ in 0..40 {
-            ada.try_edit(2000, &[delete(1), insert(1, "draft"), insert(2, "draft")]).unwrap();
-            ada.try_edit(2000, &[delete(1), delete(2)]).unwrap();
+            let edits = [delete(1), insert(1, "draft"), insert(2, "draft"), delete(1), delete(2)];
+            edits.into_iter().for_each(|edit| _ = ada.try_edit(2000, &[edit]).unwrap());
             ada.update(APP.clone());
         }
-        bo.try_edit(clock_ms, &[insert(1, "again"), insert(2, "new")]).unwrap();
+        bo.edit(clock_ms, insert(1, "again"));
+        bo.edit(clock_ms, insert(2, "new"));
         let mut order = [&mut ada, &mut bo];
         order.rotate_left(is_first.into());
         order.into_iter().for_each(|it| it.catch_up(&mut cluster, 0));
-        let expected = "red 1 again false; red 2 new false";
+        let expected = if clock_ms > 0 { "red 1 again false; red 2 new false" } else { "" };
         assert_eq!(cluster.settled("forms"), expected);
         for phone in [&mut ada, &mut bo] {
             phone.catch_up(&mut cluster, 1);
-            assert_eq!((&*phone.shows("forms"), phone.device.status().overruled), (expected, 0));
+            assert_eq!(phone.shows("forms"), expected);
         }
+        let lost =
+            if clock_ms > 0 { "" } else { "insert red 1 again false; insert red 2 new false" };
+        assert_eq!(bo.overruled(), lost, "{is_first}");
     }
 }
 
 #[test]
-fn an_insert_that_shows_none_of_its_values_on_delivery_is_reported_and_no_other() {
+fn a_thousand_writers_of_one_key_lose_nothing_in_silence() {
+    let (mut cluster, _, mut bo) = two_with_a_form();
+    bo.edit(5000, insert(2, "wanted"));
+    bo.catch_up(&mut cluster, 0);
+    for number in 0..1000 {
+        let mut other = worker(&number.to_string(), "red");
+        other.edit(2000 + number, insert(2, "draft"));
+        let deletes = number % 2 == 0;
+        deletes.then(|| other.edit(0, delete(2)));
+        other.sync(&mut cluster, (number % 3) as u16);
+        let lost = if deletes { "delete red 2" } else { "insert red 2 draft false" };
+        assert_eq!(other.overruled(), lost);
+    }
+    assert_eq!(cluster.settled("forms"), "red 1 leak false; red 2 wanted false");
+    assert!(cluster.edge(0).replica().catalog().row_bytes(id("forms"), &red(2)) < 50);
+}
+
+#[test]
+fn a_write_that_has_no_effect_is_reported_and_one_that_others_saw_is_not() {
     let (mut cluster, mut ada, mut bo) = two_with_a_form();
-    ada.try_edit(9000, &[finish(1), insert(2, "later"), insert(3, "same")]).unwrap();
+    ada.try_edit(9000, &[set_note(1, "later"), insert(2, "later"), insert(3, "same")]).unwrap();
     ada.catch_up(&mut cluster, 0);
-    let inserts = [(1, "merged"), (2, "lost"), (3, "same"), (4, "seen"), (5, "seen")];
-    bo.try_edit(2000, &inserts.map(|(form, note)| insert(form, note))).unwrap();
+    let inserts = [(2, "lost"), (3, "same"), (4, "seen"), (5, "seen")];
+    inserts.into_iter().for_each(|(form, note)| _ = bo.edit(2000, insert(form, note)));
+    bo.edit(2000, finish(1));
     bo.lose_reply(&mut cluster, 0);
     ada.catch_up(&mut cluster, 0);
     ada.try_edit(0, &[insert(4, "replaced"), delete(5)]).unwrap();
+    ada.try_edit(0, &[insert(4, "twice"), insert(5, "again")]).unwrap();
     ada.catch_up(&mut cluster, 0);
     bo.catch_up(&mut cluster, 0);
-    let listed = bo.device.undelivered(&mut bo.disk, WriteId(0)).unwrap();
-    assert_eq!(Vec::from_iter(listed.into_iter().map(|it| it.key)), [red(2)]);
-    let rows = "red 1 merged true; red 2 later false; red 3 same false; red 4 replaced false";
+    assert_eq!(bo.overruled(), "insert red 2 lost false");
+    let rows = "red 1 later true; red 2 later false; red 3 same false; red 4 twice false; red 5 again false";
     assert_eq!(bo.shows("forms"), rows);
+
+    ada.try_edit(20_000, &[set_note(1, "latest"), delete(3), insert(4, "new")]).unwrap();
+    ada.catch_up(&mut cluster, 0);
+    [set_note(1, "late"), finish(3), delete(4)].into_iter().for_each(|it| _ = bo.edit(10_000, it));
+    bo.catch_up(&mut cluster, 0);
+    bo.update(APP.clone());
+    let lost = "insert red 2 lost false; update red 1 late; update red 3 true; delete red 4";
+    assert_eq!((&*bo.overruled(), bo.device.status().overruled), (lost, 4));
 }
 
 #[test]
-fn a_later_edit_outlives_any_number_of_inserts_that_have_not_seen_it() {
+fn a_call_whose_insert_is_overruled_counts_nowhere_and_holds_up_no_other() {
     let (mut cluster, mut ada, mut bo) = two_with_a_form();
-    for _ in 0..40 {
-        ada.edit(2000, insert(1, "again"));
-        ada.sync(&mut cluster, 0);
-        cluster.edit(0, insert(1, "again"));
+    let add = || [(id("stock"), 1.into(), TallyOp::Add(-1))];
+    let edits = [insert(2, "lost"), insert(3, "line")];
+    let write = bo.device.write_with_rows(&mut bo.disk, add(), &edits, 2000).unwrap();
+    bo.edit(2000, finish(3));
+    bo.device.write_with_rows(&mut bo.disk, add(), &[insert(4, "sold")], 2000).unwrap();
+    ada.edit(9000, insert(2, "later"));
+    ada.catch_up(&mut cluster, 0);
+    for _ in 0..3 {
+        cluster.run(10_000);
+        bo.sync(&mut cluster, 0);
     }
-    bo.edit(RowWrite::CLOCK_MS_MAX, finish(1));
+    assert_eq!(bo.device.stage(write), Stage::Refused);
+    let lost = "add 1; insert red 2 lost false; insert red 3 line false; update red 3 true";
+    assert_eq!(bo.overruled(), lost);
+    let rows = "red 1 leak false; red 2 later false; red 4 sold false";
+    assert_eq!([cluster.settled("forms"), bo.shows("forms")], [rows; 2]);
+    assert_eq!(cluster.settled("stock"), "1 -1");
+    bo.device.discard(&mut bo.disk, write).unwrap();
     bo.catch_up(&mut cluster, 1);
-    assert_eq!(cluster.settled("forms"), "red 1 again true");
+    assert_eq!(bo.overruled(), "update red 3 true");
 }
 
 #[test]
@@ -315,47 +367,61 @@ fn an_insert_that_waits_for_its_add_does_not_mix_with_the_next_at_its_edge() {
         .map(|it| (3, Request::Write(Caller::new("ops", "operator"), it, Durability::Saved)));
     cluster.ask_at_once(requests).into_iter().for_each(|it| _ = it.unwrap());
     cluster.paused.clear();
-    assert_eq!(["forms", "stock"].map(|it| cluster.settled(it)), ["red 1 a true", "1 1"]);
+    assert!(["red 1 a true", "red 1 z false"].contains(&&*cluster.settled("forms")));
+    assert_eq!(cluster.settled("stock"), "1 1");
 }
 
 #[test]
-fn a_prepared_insert_outlives_the_delete_of_one_that_its_edge_made_later() {
+fn a_prepared_write_brings_nothing_but_itself_and_is_reported_if_it_comes_too_late() {
     let (mut cluster, ops) = (cluster(3), || Caller::new("ops", "operator"));
-    cluster.run(3000);
-    let prepare = Request::Prepare(ops(), vec![Write::Table(insert(1, "prepared"))]);
-    let Ok(driftwood_protocol::Response::Prepared(stamp)) = cluster.try_ask(0, prepare) else {
-        panic!("it has not been prepared")
+    let prepare = |cluster: &mut Cluster, clock_ms, edit| {
+        cluster.edge_mut(0).set_time(clock_ms);
+        match cluster.try_ask(0, Request::Prepare(ops(), vec![Write::Table(edit)])) {
+            Ok(driftwood_protocol::Response::Prepared(stamp)) => stamp,
+            other => panic!("{other:?}"),
+        }
     };
-    [insert(1, "later"), delete(1)].into_iter().for_each(|edit| cluster.edit(0, edit));
-    cluster.try_ask(0, Request::Commit(stamp, Durability::Safe)).unwrap();
-    assert_eq!(cluster.settled("forms"), "red 1 prepared false");
+    let commit = |cluster: &mut Cluster, stamp: &driftwood_protocol::Stamp| {
+        let overruled = cluster.edge(0).count_overruled(stamp);
+        cluster.try_ask(0, Request::Commit(stamp.clone(), Durability::Safe)).unwrap();
+        overruled
+    };
+    cluster.run(3000);
+    let stamps = [(1000, "early"), (2000, "secret")];
+    let [early, late] = stamps.map(|it| prepare(&mut cluster, it.0, insert(1, it.1)));
+    assert_eq!([&late, &early].map(|it| commit(&mut cluster, it)), [0, 1]);
+    let update = prepare(&mut cluster, 3000, finish(1));
+    assert!(!update.encode().windows(6).any(|it| it == b"secret"));
+    assert_eq!([&update, &update, &late].map(|it| commit(&mut cluster, it)), [0, 0, 0]);
+    for clock_ms in 4000..4030 {
+        let stamp = prepare(&mut cluster, clock_ms, set_note(1, &clock_ms.to_string()));
+        commit(&mut cluster, &stamp);
+        let versions = cluster.edge(0).replica().catalog().table(id("forms").versions());
+        assert!(versions.get(&red(1)).count() < 12);
+    }
+    assert_eq!(cluster.settled("forms"), "red 1 4029 true");
 }
 
 #[test]
 fn a_like_insert_of_the_same_moment_is_not_taken_for_a_retry() {
     let (mut cluster, mut ada, mut bo) = two_with_a_form();
-    ada.try_edit(2000, &[insert(2, "same"), delete(2)]).unwrap();
-    bo.edit(2000, insert(2, "same"));
-    [ada, bo].iter_mut().for_each(|it| it.catch_up(&mut cluster, 0));
-    cluster.cut_off.insert(2);
-    for (seat, edit) in [(0, insert(3, "same")), (0, delete(3)), (2, insert(3, "same"))] {
-        let caller = Caller::new("ops", "operator");
-        let request = Request::Write(caller, vec![Write::Table(edit)], Durability::Saved);
-        cluster.try_ask(seat, request).unwrap();
+    let forms = 2..22;
+    for form in forms.clone() {
+        ada.try_edit(2000, &[insert(form, "same"), delete(form)]).unwrap();
+        bo.edit(2000, insert(form, "same"));
     }
-    assert_eq!(cluster.settled("forms"), "red 1 leak false; red 2 same false; red 3 same false");
+    [&mut ada, &mut bo].into_iter().for_each(|it| it.catch_up(&mut cluster, 0));
+    let (shown, lost) = (cluster.settled("forms"), bo.overruled());
+    for row in forms.map(|it| format!("red {it} same")) {
+        assert!(shown.contains(&row) != lost.contains(&row), "{row} in {shown} and {lost}");
+    }
 }
 
 #[test]
-fn an_insert_that_is_older_than_all_that_its_row_remembers_is_reported() {
+fn an_overruled_insert_is_listed_until_it_is_discarded_and_may_be_made_again() {
     let (mut cluster, mut ada, mut bo) = two_with_a_form();
-    ada.edit(20_000, delete(1));
+    ada.try_edit(20_000, &[insert(1, "busy"), delete(1)]).unwrap();
     ada.catch_up(&mut cluster, 0);
-    for other in 0..RowState::<Value>::INSERTERS_MAX {
-        let mut other = worker(&other.to_string(), "red");
-        other.try_edit(20_000, &[insert(1, "busy"), delete(1)]).unwrap();
-        other.sync(&mut cluster, 0);
-    }
     let write = bo.edit(9000, insert(1, "again"));
     bo.catch_up(&mut cluster, 1);
     bo.update(APP.clone());
@@ -449,9 +515,8 @@ fn no_forged_write_freezes_a_row_or_brings_a_strange_column() {
     let (note, _) = known.values().find(|it| it.1.as_text().is_some()).unwrap();
     let at = |time, value: Value| known.update(time, [(note, value)]).unwrap();
     let last_life = postcard::to_stdvec(&(u64::MAX - 1, 0_u8, 0_u8)).unwrap();
-    let ahead = Err(Refusal::AheadOfEdge("forms".into()));
-    assert_eq!(forge(&mut cluster, red(1), at(u64::MAX, "x".into())), ahead);
-    assert_eq!(forge(&mut cluster, red(1), postcard::from_bytes(&last_life).unwrap()), ahead);
+    assert_eq!(forge(&mut cluster, red(1), at(u64::MAX, "x".into())), Ok(false));
+    assert_eq!(forge(&mut cluster, red(1), RowState::decode(&last_life).unwrap()), Ok(false));
     assert_eq!(forge(&mut cluster, red(1), at(5000, 7.into())), Ok(false));
     let strange =
         known.update(5000, [(driftwood_lattice::table::ColumnId(1), "x".into())]).unwrap();

@@ -153,8 +153,9 @@ pub(super) fn write(
         }
         (written, lines_done.last) = (written + line_count, last_line);
         *noted = Some(lines_done.clone());
-        let expired = reply.expired + last.map_or(0, |it: WriteReply| it.expired);
-        last = Some(WriteReply { state: wait, expired, ..reply });
+        let before = last.map_or((0, 0), |it: WriteReply| (it.expired, it.overruled));
+        let (expired, overruled) = (reply.expired + before.0, reply.overruled + before.1);
+        last = Some(WriteReply { state: wait, expired, overruled, ..reply });
         progress.set_message(format!("{} written", counted(written, "line")));
     }
     // The last batch's token would let a read pass that lacks the others. No edge takes an empty one.

@@ -2,7 +2,8 @@
 //!
 //! A write is taken if the device's present token allows it, or the earlier one under which it was saved.
 //! One token must allow all of it, by its grants, limits and policies together.
-//! Any other is *declined*. The edge then takes nothing of that upload, and names the writes to leave out.
+//! Any other is *declined*, and so is one whose [rows](super::row_review) the edge cannot take.
+//! The edge then takes nothing of that upload, and names the writes to leave out.
 //!
 //! Cost: nothing beyond the check of limits, unless a policy applies. That is then tested once for each key.
 
@@ -11,7 +12,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use driftwood_flow::{App, Limits, RelationId};
 
-use super::rows;
+use super::{row_review::RowReview, rows};
 use crate::{
     Caller, Mark, Refusal, Run, SavedUnder, Update, Updates, Upload, VersionId, WireError,
     WriterId,
@@ -36,6 +37,8 @@ pub(super) struct Admitted<'a> {
     pub updates: Updates,
     /// The writes to leave out, by their places in the writer's sequence.
     pub declined: Runs,
+    /// What becomes of its rows. If it declines some writes, those are all that are `declined`.
+    pub rows: RowReview,
     /// How many updates the upload had.
     pub offered: usize,
     /// Those whose limits set its price: of the token that allows it, or of both.
@@ -76,13 +79,14 @@ impl<'a> Rights<'a> {
         let (writer, offered) = (WriterId::of_device(self.present.subject(), nonce), updates.len());
         let batch = Batch::stamp(ledger, writer, base, &updates, body);
         let (mut roles, mut declined) = (vec![self.present.role.as_str()], Runs::default());
+        let mut rows = RowReview::default();
         if withdrawn > 0 {
             let fits = offered == 0 && withdrawn <= base.seq.min(Updates::COUNT_MAX as u64);
             let after = fits.then(|| base.seq - withdrawn).ok_or(WireError::Malformed)?;
             // Any subject may give up its own stamps, whatever it may write.
             let id = (ledger, writer, after, base.seq).into();
             let batch = Batch::new(id, base.chain, Bytes::new());
-            return Ok(Admitted { batch, updates, declined, offered, roles, nonce, base });
+            return Ok(Admitted { batch, updates, declined, rows, offered, roles, nonce, base });
         }
         if let Err(refusal) = check(self.present, app, &updates) {
             if self.saved_under.is_none() || refusal == Refusal::UnknownCell {
@@ -102,15 +106,18 @@ impl<'a> Rights<'a> {
                 }
             }
         }
-        let batch = batch?;
+        let batch = batch?.with_digest();
         if declined.is_empty() {
-            let batch = batch.with_digest();
-            return Ok(Admitted { batch, updates, declined, offered, roles, nonce, base });
+            rows = RowReview::of(batch.id, &updates, state);
+            declined.clone_from(&rows.declined);
+        }
+        if declined.is_empty() {
+            return Ok(Admitted { batch, updates, declined, rows, offered, roles, nonce, base });
         }
         let none = Updates::default();
         let batch = Batch::stamp(ledger, writer, updates.end(base), &none, none.encode())?;
         let batch = batch.with_digest();
-        Ok(Admitted { batch, updates: none, declined, offered, roles, nonce, base })
+        Ok(Admitted { batch, updates: none, declined, rows, offered, roles, nonce, base })
     }
 
     /// Whether no edge will take the writes that this one has declined of `admitted`.
@@ -134,6 +141,9 @@ impl<'a> Rights<'a> {
             true => !state.amendments.charter.issuers.has_dropped_default_role(caller.subject()),
             false => caller.role == *role,
         };
+        if !admitted.rows.declined.is_empty() {
+            return admitted.rows.is_final && !admitted.declined.iter().any(is_held);
+        }
         let judged = if token.is_empty() { Some(self.present) } else { self.earlier() };
         judged.is_some_and(is_in_its_role)
             && file.map_or(!files.is_empty(), |file| versions.has(file))

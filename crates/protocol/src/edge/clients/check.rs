@@ -10,6 +10,7 @@ use driftwood_flow::{App, RowWrite};
 use driftwood_lattice::Lattice;
 
 use super::debts::{Account, AccountId, Debts};
+use super::row_review::PARTS_MAX;
 use crate::{
     Caller, Check, Claims, Millis, Ticket, Update, Updates, Verdict,
     check::sliced_tallies,
@@ -144,7 +145,11 @@ fn take_visible_rows(claimed: &mut Vec<Update>, caller: &Caller, state: &State) 
     for write in sent.filter_map(|it| RowWrite::decode(it.cell.tally, &it.cell.key)) {
         if is_known(&write, &state.edits.vocabulary) {
             (by_key.entry((write.table, write.key.clone())))
-                .and_modify(|joined| _ = joined.state.merge(&write.state))
+                .and_modify(|joined| {
+                    if joined.state.part_count() < PARTS_MAX {
+                        joined.state.merge(&write.state);
+                    }
+                })
                 .or_insert(write);
         } else {
             unknown.push(write);

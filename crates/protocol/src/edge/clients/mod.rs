@@ -13,12 +13,14 @@ mod growth;
 mod lookup;
 mod pace;
 pub(super) mod reach;
+mod row_review;
 pub(super) mod rows;
 mod sync;
 mod tied;
 mod unjudged;
 mod wire;
 mod write;
+mod written_rows;
 
 use std::collections::BTreeSet;
 

@@ -15,7 +15,7 @@ use driftwood_flow::{App, Limits, RelationId, TallyKind};
 use super::{
     debts::{Account, AccountId, Debts},
     growth,
-    rows::RowUsage,
+    row_review::RowUsage,
 };
 use crate::{
     Caller, Millis, Refusal, Updates,
@@ -259,18 +259,16 @@ fn usage(
             }
         }
     }
-    let mut usage = BTreeMap::<_, Usage>::new();
+    let of_rows = |(table, rows): (_, RowUsage)| {
+        let RowUsage { new_keys: keys, added_bytes: key_bytes, rewritten_bytes } = rows;
+        (table, Usage { amount: 0, keys, key_bytes, rewritten_bytes })
+    };
+    let mut usage = BTreeMap::from_iter(RowUsage::of(updates, edits).into_iter().map(of_rows));
     for (group, spent) in
         groups.iter().zip(updates.spent(range, &kinds, |_, _| true).unwrap_or_default())
     {
         let used = usage.entry(group.tally).or_default();
         used.amount = used.amount.saturating_add(spent);
-        if app[group.tally].is_device_table() {
-            let rows = RowUsage::of(group, edits)?;
-            used.keys += rows.new_keys;
-            used.key_bytes += rows.added_bytes;
-            used.rewritten_bytes += rows.rewritten_bytes;
-        }
         if !tree.cells.is_live(group.tally) {
             continue;
         }

@@ -36,6 +36,7 @@ pub(super) struct OpenSync {
     /// How many uploads are [held](super::unjudged) in place of those.
     held: usize,
     declined: Vec<Declined>,
+    overruled: Vec<u64>,
     pub lookups: Vec<Lookup>,
     account: AccountId,
     downloads: Vec<download::Request>,
@@ -109,6 +110,7 @@ impl OpenSync {
             }));
             io.note("uploads_declined");
         }
+        let overruled = admitted.iter().flat_map(|it| &it.rows.overruled).copied().collect();
         let held = if state.unjudged.is_holding { admitted.len() } else { 0 };
         for it in admitted.drain(..held) {
             state.unjudged.hold(&it, &rights, &state.amendments.charter, io);
@@ -161,6 +163,7 @@ impl OpenSync {
             prices,
             held,
             declined,
+            overruled,
             lookups,
             account: AccountId::of(caller, Account::Writes),
             downloads: request.downloads,
@@ -335,6 +338,7 @@ impl OpenSync {
                 })
                 .collect(),
             declined: self.declined.clone(),
+            overruled: self.overruled.clone(),
             homes: state.ledgers.homes(io.links, io.now),
             restoration: state.amendments.charter.restoration,
             undone_restorations: state.amendments.charter.restores.named(),
@@ -350,7 +354,12 @@ impl OpenSync {
             lacks_own_updates: self.held > 0 || self.lookups.iter().any(|lookup| !lookup.is_shown),
             agreed_date: state.amendments.charter.date,
             is_date_confirmed: state.is_date_confirmed,
-            unix_s: state.amendments.charter.date.and(state.unix_s),
+            unix_s: state
+                .amendments
+                .charter
+                .date
+                .and(state.unix_ms)
+                .map(|it| (it / 1000).cast_signed()),
             run: io.links.run(),
             version: (is_news && has_lists).then(|| version.into()),
             pieces: Vec::new(),

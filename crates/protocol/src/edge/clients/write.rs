@@ -14,8 +14,8 @@ use super::{
     delivery::{Delivery, Reflection},
     pace::{Pace, Price},
     reach,
-    rows::WrittenRows,
     tied::{Tied, Unshown, is_overlaid},
+    written_rows::WrittenRows,
 };
 use crate::{
     Caller, Cell, Durability, EdgeId, Epoch, Millis, ReadToken, Refusal, Response, Stamp, Update,
@@ -85,7 +85,9 @@ pub(super) fn stamp(
     show_levels_read(&writes, state);
     let mut levels = BTreeMap::new();
     identity.take_own_names();
-    let (edits, updates, rows) = sort(caller, writes, commit, identity, &mut levels, state)?;
+    let (mut edits, updates, rows) = sort(caller, writes, identity, &mut levels, state)?;
+    let [versions, beside] = rows.versions(commit, state);
+    edits.extend(versions);
     // A refused write must use up no dots.
     let mut author = identity.author.clone();
     let app = state.edits.latest.app().digest();
@@ -104,9 +106,10 @@ pub(super) fn stamp(
         lists_deleted_keys,
         order,
     };
-    if !edits.is_empty() {
+    stamp.origin.expiries = rows.expiries;
+    if !edits.is_empty() || !beside.is_empty() {
         let may_travel = commit == Commit::PerhapsLater || !updates.is_empty();
-        let prepared = state.edits.prepare(&mut author, &edits, may_travel)?;
+        let prepared = state.edits.prepare(&mut author, &edits, &beside, may_travel)?;
         stamp.lists_deleted_keys = prepared.lists_deleted_keys && !prepared.rests_on.is_empty();
         (stamp.edit, stamp.rests_on) = (Some(prepared.encoding), prepared.rests_on);
     }
@@ -141,7 +144,8 @@ pub(super) fn stamp(
         stamp.batch = Some(batch.into());
     }
     if commit == Commit::PerhapsLater {
-        let written = edits.iter().map(Edit::table).chain(updates.iter().map(|it| it.cell.tally));
+        let edited = edits.iter().chain(&beside).map(Edit::table);
+        let written = edited.chain(updates.iter().map(|it| it.cell.tally));
         let app = state.edits.latest.app();
         let digest = |id| app[app.table_stored_as(id).unwrap_or(id)].declaration_digest();
         stamp.declarations = BTreeSet::from_iter(written).into_iter().map(digest).collect();
@@ -152,9 +156,6 @@ pub(super) fn stamp(
         );
     }
     identity.author = author;
-    if commit == Commit::Now && stamp.batch.is_some() {
-        rows.note_waiting(&mut identity.row_times, state);
-    }
     // No later process uses this one's dots, so a stamp that takes only those needs no commit.
     if commit == Commit::Now || stamp.batch.is_some() {
         identity.save(io.disk);
@@ -216,14 +217,13 @@ fn restoration(state: &State) -> Epoch {
 fn sort(
     caller: &Caller,
     writes: Vec<Write>,
-    commit: Commit,
     identity: &Identity,
     levels: &mut BTreeMap<Cell, u64>,
     state: &State,
 ) -> Result<(Vec<Edit>, Vec<Update>, WrittenRows), Refusal> {
     let app = state.edits.latest.app();
     let (mut edits, mut updates, mut checks) = (Vec::new(), Vec::new(), BTreeMap::new());
-    let mut rows = WrittenRows::default();
+    let mut rows = WrittenRows::new(identity.inserter());
     for write in writes {
         let variable = match &write {
             Write::Table(edit) => edit.table(),
@@ -263,11 +263,7 @@ fn sort(
                 // Only the export, the limits and the pace need it in a batch.
                 let is_free = app.may_write_tables(&caller.role)
                     || app.may_write(&caller.role, variable) == Some(Limits::NONE);
-                let inserter = identity.inserter(commit == Commit::Now);
-                updates.extend(
-                    rows.write(&edit, inserter, &identity.row_times, state)?
-                        .filter(|_| relation.is_exported() || !is_free),
-                );
+                updates.extend(rows.write(&edit, relation.is_exported() || !is_free, state)?);
             }
             Write::Table(edit) => edits.push(edit),
             Write::Tally(tally, key, op) => {
@@ -275,7 +271,6 @@ fn sort(
             }
         }
     }
-    edits.extend(rows.versions(state));
     // No read will ever show the others, so no read token may wait for them.
     levels.retain(|cell, _| state.tree.cells.is_live(cell.tally));
     Ok((edits, updates, rows))
@@ -374,7 +369,11 @@ impl OpenWrite {
         if let Some((edit, bytes)) = edit.zip(stamp.edit) {
             match tied.as_ref().and_then(|it| it.of_unshown_write) {
                 Some(tie) => unshown = Some(Unshown { edit, bytes, rests_on: stamp.rests_on, tie }),
-                None => state.edits.commit(edit, bytes, &stamp.rests_on, io),
+                None => {
+                    let piled = state.edits.piled_rows(&edit);
+                    state.edits.commit(edit, bytes, &stamp.rests_on, io);
+                    state.edits.join_versions(piled, io);
+                }
             }
         }
         // A stamp of storage version 6 or earlier names the cluster's disks in place of its restoration.

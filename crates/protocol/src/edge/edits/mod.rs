@@ -254,6 +254,7 @@ impl Edits {
         &self,
         author: &mut Author,
         edits: &[Edit],
+        beside: &[Edit],
         may_travel: bool,
     ) -> Result<Prepared, Refusal> {
         let delta = self.latest.prepare(author, edits);
@@ -264,7 +265,7 @@ impl Edits {
         let unlisted = edits.iter().any(has_removals).then(|| self.removals.unlisted().clone());
         let mut rests_on = unlisted.unwrap_or_default();
         let (mut removed_dots, mut removed) = (BTreeMap::<RelationId, DotSet>::new(), Vec::new());
-        let mut updated = Vec::new();
+        let mut updated = self.add_versions(author, beside, &mut delta)?;
         for edit in edits {
             let table = edit.table();
             let key = match edit {

@@ -9,14 +9,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use driftwood_flow::{Author, Catalog, Edit, Key, RelationId, RowWrite};
-use driftwood_lattice::{DotSet, Lattice, RowState};
+use driftwood_flow::{Author, Calendar, Catalog, Edit, Key, Relation, RelationId, RowWrite, Value};
+use driftwood_lattice::{Dot, DotSet, Lattice, RowState};
 
 use super::Edits;
-use crate::{EdgeId, Millis, edge::Io, stored};
+use crate::{
+    EdgeId, Millis, Refusal,
+    edge::{Edge, Io},
+    export::{RowsPage, RowsRequest},
+    stored,
+};
 
 /// About the most rows that one edit rewrites. A batch must be able to enclose it.
 const EDIT_BYTES: usize = 2 << 20;
+/// A key with this many versions does not wait for a sweep.
+const VERSIONS_MAX: usize = 8;
+/// The most keys in a page for the export.
+const PAGE_KEYS_MAX: usize = 2000;
 /// One sweep looks at so many keys of each kind.
 const SWEPT_KEYS_MAX: usize = 16_384;
 /// Each seat sweeps less often than the one before, so that one edge as a rule does it all.
@@ -39,41 +48,96 @@ impl RowEdits {
 }
 
 impl Edits {
-    /// All that this edge knows of a row, with `write` merged in.
-    pub fn merged_row(&self, mut write: RowWrite) -> RowWrite {
-        write.state.merge(&self.latest.catalog().row_state(write.table, &write.key));
-        write
+    /// All that this edge knows of a row, with `writes` merged in.
+    fn merged_row(&self, table: RelationId, key: Key, writes: &[RowState<Value>]) -> RowWrite {
+        let mut state = RowState::default();
+        state.absorb([&self.latest.catalog().row_state(table, &key)]);
+        state.absorb(writes);
+        RowWrite { table, key, state }
     }
 
     /// Whether this edge has `write`, or has no more use for it.
     pub fn has_row(&self, RowWrite { table, key, state }: &RowWrite) -> bool {
         self.latest.has_closed(*table, key)
-            || self.latest.catalog().row_state(*table, key).covers(state)
+            || self.latest.catalog().row_state(*table, key).has(state)
     }
 
     /// Whether devices are sent `write`, or never will be.
     pub fn publishes_row(&self, RowWrite { table, key, state }: &RowWrite) -> bool {
-        self.latest.has_closed(*table, key)
-            || self.safe.catalog().row_state(*table, key).covers(state)
+        self.latest.has_closed(*table, key) || self.safe.catalog().row_state(*table, key).has(state)
     }
 
     /// The edit that takes checked `writes`, with its encoding. `None` if all are of closed days.
     pub fn prepare_rows(&mut self, writes: Vec<RowWrite>) -> Option<(Catalog, Bytes)> {
-        let mut by_key = BTreeMap::<_, RowState<_>>::new();
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
         for RowWrite { table, key, state } in writes {
             if !self.latest.has_closed(table, &key) {
-                by_key.entry((table, key)).or_default().merge(&state);
+                by_key.entry((table, key)).or_default().push(state);
             }
         }
         let catalog = self.latest.catalog();
         let bytes: usize = by_key.keys().map(|(table, key)| catalog.row_bytes(*table, key)).sum();
         // Small writes to many large rows stand beside those rows' versions, until a sweep.
         let rewrites = bytes <= EDIT_BYTES;
-        let edits = Vec::from_iter(by_key.into_iter().map(|((table, key), state)| {
-            let write = RowWrite { table, key, state };
-            if rewrites { self.merged_row(write) } else { write }.as_version()
+        let edits = Vec::from_iter(by_key.into_iter().map(|((table, key), writes)| {
+            if rewrites {
+                return self.merged_row(table, key, &writes).as_version();
+            }
+            let mut state = RowState::default();
+            state.absorb(&writes);
+            RowWrite { table, key, state }.as_version()
         }));
         self.draft_versions(&edits, rewrites)
+    }
+
+    /// Adds `versions` of updates to `delta`, in place of none. Returns the versions that they rest on.
+    pub(super) fn add_versions(
+        &self,
+        author: &mut Author,
+        versions: &[Edit],
+        delta: &mut Catalog,
+    ) -> Result<Vec<Dot>, Refusal> {
+        if versions.is_empty() {
+            return Ok(Vec::new());
+        }
+        let added = author.write(self.latest.app(), &Catalog::default(), versions);
+        let added = added.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        delta.merge(&added);
+        let of_key =
+            |it: RowWrite| self.latest.catalog().table(it.table.versions()).presences(it.key);
+        Ok(added.row_writes(&self.vocabulary).flat_map(of_key).collect())
+    }
+
+    /// The keys that `edit` writes, and that have too many versions already.
+    pub fn piled_rows(&self, edit: &Catalog) -> Vec<(RelationId, Key)> {
+        if self.latest.contested_rows().is_empty() {
+            return Vec::new();
+        }
+        let is_piled = |(table, key): &(RelationId, Key)| {
+            self.latest.catalog().table(table.versions()).get(key).nth(VERSIONS_MAX).is_some()
+        };
+        edit.row_writes(&self.vocabulary).map(|it| (it.table, it.key)).filter(is_piled).collect()
+    }
+
+    /// Joins the versions of as many of these keys as one edit can hold, or removes them if their day has closed.
+    pub fn join_versions(&mut self, keys: Vec<(RelationId, Key)>, io: &mut Io) {
+        let (mut edits, mut bytes) = (Vec::new(), 0);
+        for (table, key) in keys {
+            if bytes > EDIT_BYTES {
+                break;
+            } else if self.latest.has_closed(table, &key) {
+                edits.push(Edit::Delete { table: table.versions(), key });
+            } else {
+                bytes += self.latest.catalog().row_bytes(table, &key);
+                edits.push(self.merged_row(table, key, &[]).as_version());
+            }
+        }
+        if !edits.is_empty()
+            && let Some((edit, bytes)) = self.draft_versions(&edits, true)
+        {
+            io.note("rows_swept");
+            self.commit(edit, bytes, &DotSet::new(), io);
+        }
     }
 
     fn draft_versions(&mut self, edits: &[Edit], replaces: bool) -> Option<(Catalog, Bytes)> {
@@ -116,21 +180,31 @@ impl Edits {
         });
         let contested = latest.contested_rows().iter().take(SWEPT_KEYS_MAX).cloned();
         let before = std::mem::replace(&mut self.rows.untidy, closed.chain(contested).collect());
-        let (mut edits, mut bytes) = (Vec::new(), 0);
-        for (table, key) in before.intersection(&self.rows.untidy).cloned() {
-            if bytes > EDIT_BYTES {
+        self.join_versions(before.intersection(&self.rows.untidy).cloned().collect(), io);
+    }
+}
+
+impl Edge {
+    /// The safe rows that an exporter asks for. `None` unless it exports that device table.
+    pub fn rows_for_export(&self, RowsRequest { table, after }: &RowsRequest) -> Option<RowsPage> {
+        let replica = self.state.edits.safe.replica();
+        let is_exported = |it: &&Relation| it.is_device_table() && it.is_exported();
+        self.state.edits.vocabulary.get(*table).filter(is_exported)?;
+        let (catalog, mut last) = (replica.catalog(), after.as_ref());
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        let start = after.clone().unwrap_or_else(|| Key::new([]));
+        for (key, ..) in catalog.table(table.versions()).entries_from(start) {
+            if rows.len() == PAGE_KEYS_MAX || bytes > EDIT_BYTES {
                 break;
-            } else if latest.has_closed(table, &key) {
-                edits.push(Edit::Delete { table: table.versions(), key });
-            } else {
-                bytes += latest.catalog().row_bytes(table, &key);
-                let unchanged = RowWrite { table, key, state: RowState::default() };
-                edits.push(self.merged_row(unchanged).as_version());
+            } else if last.replace(key) != Some(key) {
+                let mut state = RowState::default();
+                state.absorb([&catalog.row_state(*table, key)]);
+                bytes += catalog.row_bytes(*table, key);
+                rows.push(RowWrite { table: *table, key: key.clone(), state }.encode());
             }
         }
-        if let Some((edit, bytes)) = self.draft_versions(&edits, true) {
-            io.note("rows_swept");
-            self.commit(edit, bytes, &DotSet::new(), io);
-        }
+        let charter = &self.state.amendments.charter;
+        let calendar = Calendar { today: None, agreed: charter.date };
+        Some(RowsPage { restoration: charter.restoration, calendar, rows })
     }
 }

@@ -106,10 +106,10 @@ impl Waits {
 
 impl Edge {
     /// Tells it the time of day, by which the age of what waits for the export outlives a restart.
-    /// Devices are told it too.
-    pub fn set_time(&mut self, unix_s: u64) {
-        self.spool_waits.unix_s = Some(unix_s);
-        self.state.unix_s = unix_s.try_into().ok();
+    /// Devices are told it too, and servers' writes to their tables bear it.
+    pub fn set_time(&mut self, unix_ms: u64) {
+        self.spool_waits.unix_s = Some(unix_ms / 1000);
+        self.state.unix_ms = Some(unix_ms);
     }
 
     /// Drops what the request's receipt covers, and gives the next page.

@@ -1,0 +1,94 @@
+//! A server's writes to the rows of device tables. The edge is their writer: it has seen what it shows.
+
+use std::collections::BTreeMap;
+
+use driftwood_flow::{Date, Edit, Key, RelationId, RowWrite, Value};
+use driftwood_lattice::{Fate, Lattice, RowState};
+
+use super::write::Commit;
+use crate::{
+    Refusal, Stamp, Update,
+    edge::{Edge, State},
+};
+
+/// The rows that one request has written so far.
+pub(super) struct WrittenRows {
+    inserter: u32,
+    rows: BTreeMap<(RelationId, Key), Written>,
+    /// For each date, how many of the writes that are in no batch expire on it.
+    pub expiries: BTreeMap<Date, u64>,
+}
+
+struct Written {
+    /// The request's own writes.
+    own: RowState<Value>,
+    /// The same, with what the edge had.
+    all: RowState<Value>,
+}
+
+impl WrittenRows {
+    pub fn new(inserter: u32) -> Self {
+        Self { inserter, rows: BTreeMap::new(), expiries: BTreeMap::new() }
+    }
+
+    /// Carries out an edit by this edge's clock. Returns its update, if it `needs_batch` and changes anything.
+    pub fn write(
+        &mut self,
+        edit: &Edit,
+        needs_batch: bool,
+        state: &State,
+    ) -> Result<Option<Update>, Refusal> {
+        let (id, latest) = (edit.table(), &state.edits.latest);
+        let (table, clock_ms) = (&latest.app()[id], state.unix_ms.unwrap_or(0));
+        let invalid = |error: driftwood_flow::EditError| Refusal::Invalid(error.to_string());
+        let key = edit.key(table).map_err(invalid)?;
+        let (is_closed, expiry) = (latest.has_closed(id, &key), table.expires_on(&key));
+        let row = self.rows.entry((id, key)).or_insert_with_key(|(_, key)| Written {
+            own: RowState::default(),
+            all: latest.catalog().row_state(id, key),
+        });
+        let write = RowWrite::of_edit(table, edit, &row.all, is_closed, clock_ms, self.inserter);
+        let write = write.map_err(invalid)?;
+        for state in write.iter().map(|it| &it.state) {
+            row.own.merge(state);
+            row.all.absorb([state]);
+        }
+        let update = write.filter(|_| needs_batch).map(|it| Update::of_row(&it));
+        if let Some(date) = expiry.filter(|_| update.is_none()) {
+            *self.expiries.entry(date).or_default() += 1;
+        }
+        Ok(update)
+    }
+
+    /// The edits that store those rows: in place of their keys' versions, and beside them.
+    ///
+    /// A stamp may be committed across a split, or after a restore. So an update that it holds brings none of
+    /// the other writes that its row had.
+    pub fn versions(&self, commit: Commit, state: &State) -> [Vec<Edit>; 2] {
+        let mut edits = [Vec::new(), Vec::new()];
+        for (&(table, ref key), Written { own, all }) in &self.rows {
+            if !own.is_unwritten() && !state.edits.latest.has_closed(table, key) {
+                let is_beside = commit == Commit::PerhapsLater && own.is_update();
+                let state = if is_beside { own } else { all }.clone();
+                edits[usize::from(is_beside)]
+                    .push(RowWrite { table, key: key.clone(), state }.as_version());
+            }
+        }
+        edits
+    }
+}
+
+impl Edge {
+    /// How many rows of device tables `stamp` would write to no effect, if it were committed now.
+    pub fn count_overruled(&self, stamp: &Stamp) -> u64 {
+        let edits = &self.state.edits;
+        let Some(Ok(edit)) = stamp.edit.as_ref().map(|it| edits.decode(it)) else { return 0 };
+        // The winner may have seen an earlier commit.
+        let least = if edits.seen().covers(edit.seen()) { Fate::Overruled } else { Fate::Beaten };
+        let is_overruled = |RowWrite { table, key, state }: &RowWrite| {
+            let row = edits.latest.catalog().row_state(*table, key);
+            row.has(state) && row.fate_of(state) >= least
+        };
+        edit.row_writes(&edits.vocabulary).filter(is_overruled).count() as u64
+    }
+}
