@@ -33,6 +33,17 @@ The keeper asks for it in its answer. A carrier that went on by itself, whenever
 A fixed ration for each edge grows with the cluster: 150 edges allowed 750 retries a second beside 140 returns. Hellos now say whether their sender is current, and the ration is a twentieth while most neighbours are not.
 We did not tie it to the edge's own slowness. A busy test machine would then end syncs stale that a second's wait makes current.
 
+## Measured
+
+One run each, on a machine that was doing other work. 150 real edges share three cores, and 140 phones return a second. Six edges then run for 20 ms in each 1.6 s, for 15 s.
+
+| Share of pages that are current | Before the fault | In its last 5 s | 0 to 2.5 s after | 2.5 to 7.5 s | 7.5 to 27.5 s |
+|---|---|---|---|---|---|
+| `2645536c`, with the ration of five a second | 100% | 0% | 0% | 0% | 0% |
+| `10297f3b` | 100% | 66% | 56% | 92% | 100% |
+
+Other changes lie between the two, and the machine was busier in the first. Nothing was run above 150 edges, so the 150 backward reads among 1,000, and the 300 edges that did not agree, stay untraced.
+
 ## What it costs
 
 - After a backlog of carried batches, no edge is current for up to 10 s longer.
@@ -46,3 +57,4 @@ We did not tie it to the edge's own slowness. A busy test machine would then end
 - That a new keeper whose mates are silent must not be current. It is on a side without that ledger, like its neighbours, and a script said so.
 - That a mate's hellos show a broken link in time. If only the keeper's own messages are lost, they go on saying "I hear you" until the mate has excused it. Acknowledgements stop at once.
 - That an edge which is away is a source while its link is alive. Behind its own backlog its hellos come too seldom for that, though it is never silent.
+- That a lone keeper may tell its watchers to go elsewhere at once. In a split each seems cut off from its mates for two rounds. With that, one edge of 102 was 0.3 s short of current at round trips of 500 ms, where there is no margin.

@@ -23,7 +23,7 @@ use crate::{EdgeId, LedgerId, Millis};
 enum Source {
     /// The edits of a mate or a guest, and its batches of this edge's ledgers. Its hellos give the watermark.
     Mate(EdgeId),
-    /// The edits of any other linked edge. Its counts are in its subtree's reports.
+    /// The edits of any other linked edge. Its counts are in some subtree's reports.
     Peer(EdgeId),
     /// What a mate has counted, while this edge's book has yet to cover it. Hellos do not speak of folded batches.
     Book(EdgeId),
@@ -92,11 +92,15 @@ impl Edge {
         // These links are the other edge's to keep up.
         let is_speaking = |it: &&EdgeId| currency.is_speaking(**it);
         let guests = neighbours.guests.iter().chain(&neighbours.departed).filter(is_speaking);
-        let absent = neighbours.away.iter().chain(&neighbours.handing_over).filter(is_speaking);
+        let ledgerless = neighbours.ledgerless.iter().filter(is_speaking);
         let mates = neighbours.mates.iter().chain(guests).copied();
         let contacts = neighbours.siblings.iter().filter_map(|sibling| sibling.contact);
-        let peers =
-            neighbours.members.difference(&neighbours.mates).chain(absent).copied().chain(contacts);
+        let peers = neighbours
+            .members
+            .difference(&neighbours.mates)
+            .chain(ledgerless)
+            .copied()
+            .chain(contacts);
         let heard = (mates.clone().map(|it| (Source::Mate(it), currency.as_of(it))))
             .chain(peers.map(|it| (Source::Peer(it), currency.as_of(it))));
         let books = self.uncovered_mates().map(|it| (Source::Book(it), currency.silent_at(it)));

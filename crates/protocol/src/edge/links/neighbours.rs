@@ -31,6 +31,8 @@ pub(in crate::edge) struct Neighbours {
     pub keeps_a_ledger: bool,
     /// The edges that keep none, and take this one for a mate.
     pub guests: Vec<EdgeId>,
+    /// All the other edges that keep none, and so are in no subtree. Some may be away, or have retired.
+    pub ledgerless: Vec<EdgeId>,
     /// The other retired edges that may still have the last copy of something.
     pub handing_over: Vec<EdgeId>,
     /// The edges that are away or have retired, and would take this one for a mate.
@@ -113,6 +115,7 @@ impl Neighbours {
             |edge| layout.ledgers_near(edge).into_iter().any(|it| layout.keepers(it).contains(&me));
         let has_departed = |&it: &EdgeId| layout.is_away(it) || layout.is_retired(it);
         let seats = (0..layout.edge_count()).map(EdgeId);
+        let ledgerless = seats.clone().filter(|&it| it != me && !shape.keeps_any(it)).collect();
         let departed = seats.filter(has_departed).filter(|&it| is_host_of(it)).collect();
         let guests =
             layout.present().filter(|&it| !shape.keeps_any(it) && is_host_of(it)).collect();
@@ -164,6 +167,7 @@ impl Neighbours {
             mates,
             keeps_a_ledger,
             guests,
+            ledgerless,
             handing_over: layout.handing_over().filter(|&edge| edge != me).collect(),
             departed,
             joining: layout.joining().collect(),
