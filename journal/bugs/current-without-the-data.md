@@ -18,7 +18,7 @@ Each row but the last four has a script in `sim/src/scripts/watermarks.rs`.
 | `retries-keep-a-large-cluster-from-being-current` | No page of 150 edges was current 50 s after a fault | Phones asked other edges that were as stale | A small ration while the neighbours are stale: 13 retries in 20 s, from 336 |
 | Seed 7059 of `--slow-edges --changes` | A retired edge was current | Only the shell knew that it must not be | The core does. No client saw it. |
 
-**Two judges were wrong.** One wanted a full edge to know that it was behind a mate whose messages waited 7 s in a queue (seed 9989). The other did not let an edge catch up without a mate that it had left out, and that took 8 s for a turn (9991).
+**Three judges were wrong.** One wanted a full edge to know that it was behind a mate whose messages waited 7 s in a queue (seed 9989). Another did not let an edge catch up without a mate that it had left out, and that took 8 s for a turn (9991). The third owed the edits of a new mate whose first message was still in a queue (30417). Each now allows only for the delay that there was.
 
 **Two cases depended on the machine.** The slow keeper's cap rested on one write, which could overtake the backlog. It now rests on all 400.
-The retries showed only where 150 edges nearly filled three cores. That case now counts them among three edges. Both fail on `cd8b256e`.
+The retries showed only where 150 edges nearly filled three cores. `phones-retry-at-edges-that-are-all-stale` stands beside that case, and counts them among three edges. It and the slow keeper's fail on `cd8b256e`.

@@ -20,7 +20,7 @@ use super::{
     phones::Phone,
     record::{Effect, Probe, Reading},
     schema::relation,
-    sources::TURN_MAX_MS,
+    sources::SILENCE_MS,
     world::{Call, World},
 };
 
@@ -303,14 +303,15 @@ impl World {
             theirs.is_some_and(|(it, mate)| it.covers(&mine) && !mine.covers(&it.shared_by(mate)))
         };
         let is_sound = |&(mate, since): &(EdgeId, Millis)| {
-            self.is_untroubled((edge, mate), since)
-                && !self.may_seem_silent((edge, mate), since)
-                && !self.edges[usize::from(mate.0)].disk.is_full
+            self.is_untroubled((edge, mate), since) && !self.edges[usize::from(mate.0)].disk.is_full
         };
         let mates = layout.ledgers_of(edge).flat_map(|it| layout.keepers(it)).copied();
         let ahead = Vec::from_iter(mates).into_iter().find(is_ahead);
         let outrun = process.outrun.filter(|it| is_sound(it) && self.ghost.is_none());
-        if let Some((mate, _)) = outrun.filter(|&(_, since)| since + NOTICE_MS <= now) {
+        let is_due = |&(mate, since): &(EdgeId, Millis)| {
+            since + NOTICE_MS + self.network.longest_delay_ms((mate, edge), since) <= now
+        };
+        if let Some((mate, _)) = outrun.filter(is_due) {
             ensure!(process.edge.is_behind(), "edge {edge} cannot tell that it is behind {mate}");
             *self.paths.entry("full_disks_found_behind").or_default() += 1;
         }
@@ -392,13 +393,10 @@ impl World {
             || self.network.troubled_until.keys().any(|&(from, _)| from == edge)
     }
 
-    /// Whether `other` has taken seconds for a turn after `since`, or a queue has held up messages between the two.
+    /// Whether a turn of `other`, or a queue on the way from it, has taken as long as a silence after `since`.
     fn may_seem_silent(&self, (edge, other): (EdgeId, EdgeId), since: Millis) -> bool {
-        let node = &self.edges[usize::from(other.0)];
-        let is_between = |route| route == (edge, other) || route == (other, edge);
-        node.turn_ms + node.commit_ms > TURN_MAX_MS
-            || node.slow_until > since
-            || self.network.delayed_from(is_between, since).is_some()
+        self.edges[usize::from(other.0)].stalled_until > since
+            || self.network.longest_delay_ms((other, edge), since) >= SILENCE_MS
     }
 
     /// Whether both edges have run, and all their messages have been on time, ever `since`.

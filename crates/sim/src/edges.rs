@@ -20,7 +20,7 @@ use super::{
     packs::Packs,
     record::{Claim, Reading, Record},
     schema::relation,
-    sources::{Sights, TURN_MAX_MS},
+    sources::{SILENCE_MS, Sights, TURN_MAX_MS},
     work_queue::WorkQueue,
     world::{Event, World},
 };
@@ -85,6 +85,8 @@ pub(super) struct EdgeNode {
     pub work_bytes_per_ms: Option<usize>,
     /// When it was last so slow that it may have seemed silent.
     pub slow_until: Millis,
+    /// The same for one that is as long as a silence.
+    pub stalled_until: Millis,
 }
 
 pub(super) struct Process {
@@ -287,6 +289,9 @@ impl World {
                     now + work_ms + node.turn_ms + if has_written { node.commit_ms } else { 0 };
                 if node.commits_until > now + TURN_MAX_MS {
                     node.slow_until = node.commits_until;
+                }
+                if node.commits_until >= now + SILENCE_MS {
+                    node.stalled_until = node.commits_until;
                 }
                 self.note_commit(id, &before)?;
                 if has_written || is_starting {

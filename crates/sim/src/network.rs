@@ -59,6 +59,7 @@ struct Delay {
     filling_since: Option<Millis>,
     /// When the last message that it has delayed arrives.
     drained_at: Millis,
+    longest_ms: Millis,
 }
 
 impl Network {
@@ -90,7 +91,7 @@ impl Network {
         self.delays.retain(|&other, it| {
             other != route || it.filling_since.is_some() || it.drained_at > now
         });
-        let delay = Delay { began_at: now, filling_since: None, drained_at: now };
+        let delay = Delay { began_at: now, filling_since: None, drained_at: now, longest_ms: 0 };
         self.delays.entry(route).or_insert(delay).filling_since.get_or_insert(now);
     }
 
@@ -106,15 +107,23 @@ impl Network {
         delays.map(|(_, it)| it.began_at).min()
     }
 
+    /// The most that a queue on `route` has added to a message's way, if it has delayed any after `since`.
+    pub fn longest_delay_ms(&self, route: Route, since: Millis) -> Millis {
+        self.delays.get(&route).filter(|it| it.drained_at > since).map_or(0, |it| it.longest_ms)
+    }
+
     /// What a filling queue adds to the way of a message.
     fn delay_ms(&mut self, route: Route) -> u64 {
-        let Some(Delay { filling_since, drained_at, .. }) = self.delays.get_mut(&route) else {
+        let Some(Delay { filling_since, drained_at, longest_ms, .. }) = self.delays.get_mut(&route)
+        else {
             return 0;
         };
         if let Some(since) = *filling_since {
             *drained_at = (self.now + (self.now - since) / 2).max(*drained_at);
         }
-        drained_at.saturating_sub(self.now)
+        let delay_ms = drained_at.saturating_sub(self.now);
+        *longest_ms = delay_ms.max(*longest_ms);
+        delay_ms
     }
 
     pub fn mend(&mut self, routes: &[Route]) {

@@ -30,6 +30,8 @@ use super::{
 
 /// An edge whose turns take longer may seem silent.
 pub(super) const TURN_MAX_MS: Millis = 1000;
+/// After so long without a message, an edge finds a peer silent.
+pub(super) const SILENCE_MS: Millis = 3200;
 /// Two edges have found a link that works, with a hello each way. The ends' turns and the way come on top.
 const GREETING_MS: Millis = 2000;
 /// In a cluster of up to so many keepers, each is linked to all.
@@ -231,6 +233,16 @@ impl World {
         // An edge that has not run cannot know of a healing, and may go by a silence from before.
         if mine.troubled_until.max(mine.slow_until) > since || mine.turn_ms + mine.commit_ms > 0 {
             since = since.saturating_sub(FRESH_MS);
+        }
+        // A new layout has made this link, and its first message is still in a queue.
+        if self.network.longest_delay_ms((other, edge), since) >= SILENCE_MS
+            && self
+                .network
+                .heard_at
+                .get(&(other, edge))
+                .is_none_or(|&at| at + SILENCE_MS <= self.now)
+        {
+            return false;
         }
         let is_between = |route| route == (edge, other) || route == (other, edge);
         self.before_queues(edge, is_between, since).is_some_and(|since| {

@@ -138,6 +138,10 @@ async fn start_phones(
 ) -> anyhow::Result<(Vec<Phone>, Instant)> {
     let (mut open, mut kept) = (JoinSet::new(), Vec::new());
     let kept_every = run.plan.phone_count().div_ceil(LIGHT_PHONES_KEPT);
+    // A list that was not called current may have been excused its own batch, so a later one is judged.
+    let is_kept = |phone: &Phone| {
+        phone.is_real() || phone.id().is_multiple_of(kept_every) || phone.current_at().is_none()
+    };
     loop {
         let next = agenda.turns.peek().filter(|_| open.len() < OPEN_SYNCS_MAX).map(|turn| turn.0);
         let next_at = next.map(|turn| turn.begins_at(start));
@@ -157,9 +161,7 @@ async fn start_phones(
                 agenda.phones[place as usize] = Some(phone);
                 agenda.enter(&run, place, &sync, start.at.elapsed());
             }
-            Some((_, phone, None)) if phone.is_real() || phone.id().is_multiple_of(kept_every) => {
-                kept.push(phone);
-            }
+            Some((_, phone, None)) if is_kept(&phone) => kept.push(phone),
             _ => {}
         }
     }

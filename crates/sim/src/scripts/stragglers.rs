@@ -169,3 +169,14 @@ fn an_edge_sends_few_devices_elsewhere_while_the_others_are_stale_too() -> Resul
     assert!((21..=26).contains(&retries), "{retries}");
     Ok(())
 }
+
+/// Histories of `sim --slow-edges`, with `--changes` or `--healing`, that once failed.
+#[test]
+fn no_answer_is_wrong_while_layouts_change_beside_slow_edges() {
+    let changes = [7059, 7117, 9411, 9443, 9989, 9991, 30417].map(|it| (it, Mix::with_changes(it)));
+    let healings = [7006, 7059, 7117].map(|it| (it, Mix::draw(it).with_healing(it)));
+    let histories = changes.into_par_iter().chain(healings);
+    let histories = histories.map(|(it, mix)| play(it, mix.with_slow_edges(it).with_packs(it)));
+    let summary = histories.reduce(Summary::default, Summary::plus);
+    assert_eq!(summary.failed_seeds, [0; 0], "{:?}", summary.stories.first().map(|story| &story.0));
+}
