@@ -10,7 +10,7 @@ use driftwood_lattice::Lattice;
 
 use super::{
     Io, State,
-    clients::calls::{take_admitted_rows, take_rows_of_twins},
+    clients::calls::{take_admitted_rows, take_rows_of_twins, ties_a_count},
     edits::{Enclosure, Grounds, rests_on_overlay},
     ledger::Ledgers,
 };
@@ -55,6 +55,7 @@ impl Waiting {
         }
         if is_new_round {
             self.search(state, io);
+            state.ledgers.find_tied_counts(|id| ties_a_count(id, &state.edits.vocabulary, io));
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use driftwood_flow::{App, Edit, RelationId, Row, TallyOp};
-use driftwood_protocol::{Durability, Request, Stamp, Stranded, Tuning};
+use driftwood_protocol::{Caller, Durability, Request, Response, Stamp, Stranded, Tuning, Write};
 
 use crate::{cluster::Cluster, phone::Phone};
 
@@ -66,7 +66,7 @@ fn a_side_without_a_keeper_shows_each_call_that_has_no_add() {
     call(&mut ada, 2, &["sold"]);
     call(&mut ada, 3, &["orders", "paid"]);
     assert!(ada.sync(&mut cluster, 3).safe);
-    cluster.run(5_000);
+    cluster.run(10_000);
     for seat in 3..6 {
         assert_eq!(at_edge(&cluster, seat), [vec![1, 3], vec![], vec![3]]);
     }
@@ -85,6 +85,7 @@ fn a_side_without_a_keeper_holds_back_all_of_a_call_with_a_row_and_an_add_and_no
     cluster.run(10_000);
     for seat in 3..6 {
         assert_eq!(at_edge(&cluster, seat), [vec![2], vec![], vec![3]]);
+        assert!(!cluster.edge(seat).is_current(cluster.now_ms), "it lacks a safe row");
     }
     cluster.apart.clear();
     cluster.run(30_000);
@@ -92,6 +93,23 @@ fn a_side_without_a_keeper_holds_back_all_of_a_call_with_a_row_and_an_add_and_no
         assert_eq!(at_edge(&cluster, seat), [vec![1, 2], vec![1], vec![1, 3]]);
         assert!(cluster.edge(seat).is_current(cluster.now_ms));
     }
+}
+
+/// Its edges show the add from their overlays, which no device is sent.
+#[test]
+fn no_phone_is_current_with_the_row_of_a_safe_stamp_and_without_its_add() {
+    let (mut cluster, mut ada) = (split(), till("ada"));
+    let row = Edit::Insert { table: id("orders"), row: Row::new([1.into(), "new".into()]) };
+    let writes = vec![Write::Table(row), Write::Tally(id("sold"), 1.into(), TallyOp::Add(1))];
+    let prepare = Request::Prepare(Caller::new("ops", "operator"), writes);
+    let Ok(Response::Prepared(stamp)) = cluster.try_ask(0, prepare) else { panic!("no stamp") };
+    cluster.try_ask(3, Request::Commit(stamp, Durability::Safe)).unwrap();
+    cluster.run(10_000);
+    assert!((3..6).all(|seat| !ada.sync(&mut cluster, seat).current));
+    cluster.apart.clear();
+    cluster.run(30_000);
+    assert!(ada.sync(&mut cluster, 3).current);
+    assert_eq!(on_phone(&ada), [vec![1], vec![1], vec![]]);
 }
 
 #[test]

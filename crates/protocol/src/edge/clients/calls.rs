@@ -241,6 +241,14 @@ pub(super) fn show_unanswered(
     (stamps == id.run().into()).then_some(dots)
 }
 
+/// Whether a write in a stored batch that encloses an edit has both a part of that and an add to a counter.
+pub(in crate::edge) fn ties_a_count(id: BatchId, app: &App, io: &mut Io) -> bool {
+    let Some((_, updates)) = Ledgers::load_waiting(id, io.disk) else { return false };
+    let calls = Calls::of(id, &updates, app).each;
+    // Only a device's own batch says where its writes end.
+    calls.iter().any(|call| if id.digest.is_some() { call.needs_keeper() } else { call.has_sums })
+}
+
 /// Call it just before a waiting batch is counted. A keeper leaves out the adds of writes whose stamps it has
 /// counted, which may have been a clone's. So it must leave out their rows too, and makes its own edit of the rest.
 pub(in crate::edge) fn take_admitted_rows(

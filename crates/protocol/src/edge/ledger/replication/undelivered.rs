@@ -3,7 +3,7 @@
 //! They are in no keeper's evidence, so their carrier's own watermark waits for them. A batch that is
 //! delivered late still has the whole tree to climb, so the watermark stays put for as long as that may take.
 //!
-//! Invariant: only the silence of its keepers excuses a batch.
+//! Invariant: only the silence of its keepers excuses a batch, and not even that if a safe edit waits for its adds.
 //! Cost: a pass over these batches in each turn, or in each round if they are many.
 
 use std::collections::BTreeMap;
@@ -24,17 +24,22 @@ const FEW: usize = 64;
 
 #[derive(Default)]
 pub(in crate::edge::ledger) struct Undelivered {
-    /// When each came.
-    batches: BTreeMap<BatchId, Millis>,
+    batches: BTreeMap<BatchId, Carried>,
     /// As of the last review.
     since: Option<Millis>,
     /// Since when some have been owed that were late, and until when their totals may be on the way.
     late: Option<(Millis, Millis)>,
 }
 
+struct Carried {
+    came_at: Millis,
+    /// Whether one of its writes has both an edit and an add to a counter. `None` until that has been looked at.
+    ties_a_count: Option<bool>,
+}
+
 impl Undelivered {
     pub fn insert(&mut self, id: BatchId, now: Millis) {
-        self.batches.entry(id).or_insert(now);
+        self.batches.entry(id).or_insert(Carried { came_at: now, ties_a_count: None });
     }
 
     pub fn remove(&mut self, id: BatchId) {
@@ -58,7 +63,10 @@ impl Ledgers {
         let is_carried = |id: BatchId| pending.get(id).is_some() && !books.contains_key(&id.ledger);
         undelivered.batches.retain(|&id, _| is_carried(id));
         let owed = self.undelivered.batches.iter().filter(|(id, _)| self.can_count(id.ledger));
-        let since = owed.filter_map(|(&id, &came_at)| {
+        let since = owed.filter_map(|(&id, &Carried { came_at, ties_a_count })| {
+            if ties_a_count == Some(true) {
+                return Some(came_at);
+            }
             let answering = self.lacking(id, links).filter_map(|it| links.answering_since(it, now));
             Some(answering.min()?.max(came_at))
         });
@@ -68,6 +76,17 @@ impl Ledgers {
         // Until then its client waits for a keeper's answer.
         if let Some(since) = since.filter(|&it| it + REQUEST_MS <= now) {
             *late = Some((late.map_or(since, |it| it.0.min(since)), now + AGE_MAX_MS));
+        }
+    }
+
+    /// Asks once of each such batch that is safe and encloses an edit, whether it `ties_a_count`. No device is sent that
+    /// write whole until a keeper has counted it.
+    pub fn find_tied_counts(&mut self, mut ties_a_count: impl FnMut(BatchId) -> bool) {
+        for (&id, carried) in &mut self.undelivered.batches {
+            let has_edits = self.pending.get(id).is_some_and(|held| held.has_edits);
+            if carried.ties_a_count.is_none() && has_edits && !self.pending.is_lone(id) {
+                carried.ties_a_count = Some(ties_a_count(id));
+            }
         }
     }
 
