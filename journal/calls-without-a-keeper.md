@@ -17,3 +17,17 @@ All options were weighed on paper.
 **Rows with a set's write show together,** under a tie that brings the overlay's levels. Their edit must carry the whole batch, since an edge that gets it from a phone makes the batch again. So if the batch also has a call that waits, these wait as well.
 
 **A wrong guess.** We meant a relayed batch to show only the adds of calls with rows. But an edit does not keep its batch's digest, so a device's batch cannot be told from a server's there.
+
+## Such a side is not current
+
+At first it was, though its pages lacked a safe row. An independent check then showed more: the calls that wait with a sale, and phones that get the row of a stamp or of a relayed sale, whose add only the overlay has.
+Now a carried batch that is safe, and ties an edit to a counter, holds its carrier's watermark until a keeper has it (`ledger/replication/undelivered.rs`). The cost is that one such call takes "current" from its whole side, for the whole split.
+
+Those phones still get half of the write. Two cures were weighed, and neither was built.
+
+| Cure | What it needs |
+|---|---|
+| Keep the edit from devices | Every later edit of that side would wait behind it, removals too. |
+| Send devices the overlay's sums once their batches are safe, as is done for levels | A device's check would claim totals that no tree has. And a relayed add has no prior, so it would still hide under any total in use. |
+
+**Inserts at a wiped, cut-off edge stay refused.** To take one as concurrent needs no more than a condition. But a cell's version counts on from what its edge has seen, so the insert would lose in silence to the row that it was meant to replace, even one that the same client had written at that edge. That trades an error for a lost write. It was not built.

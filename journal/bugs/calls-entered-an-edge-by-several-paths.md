@@ -9,6 +9,7 @@
 | A side without a keeper hid a safe delete, because the batch also had an unrelated add. | Rows were held back by batch. | Only a call with both a row and an add to a counter waits for a keeper, with later writes to its rows. |
 | Such a side showed a call's set without its row. | Sets and rows were shown by two functions. | `calls::show_unanswered` shows both, or neither. |
 | A cut-off keeper sent a phone a relayed sale without its add. | The edit was published, and its batch withheld as if only this disk had it. | A relayed batch counts as copied. It was, or its edit would not have been given to a phone. |
+| Such a side was current without the calls that it held back (`safe-calls-are-hidden-on-their-side-by-an-earlier-sale`). | Silent keepers excused every carried batch. | Not one that ties an edit to a counter. |
 | A cut-off edge took 66 MB for 0.8 MB of one phone's rows. | A batch that encloses an edit was never dropped for a longer one. | A device's is, since its edit is made of its updates. Repeats wait one round, and not three. |
 | After a restart, a stamp of a new key waited for unrelated edits. | Every edit in a checkpoint was taken for a possible removal. | Not in a table that has no dead dot. In other tables it still is. |
 

@@ -23,6 +23,6 @@ Fetched inputs are kept apart from subscriptions. Otherwise a revoked table that
 **Tests.** `protocol/tests/device/sources.rs` holds a tablet's offline views against what edges then send, under random tokens, files and updates. The cases are `view-is-derived-from-part-of-a-confined-table` and its neighbours.
 That test found one more fault in the fix: a view stayed with the old claims for good if the new role could not read its inputs.
 
-**Cost.** A role that may read and write a table fetches it with any view of it. After a change of claims and a restart, own unsent rows are missing from views until the next sync, since nothing stores the earlier claims.
+**Cost.** A role that may read and write a table fetches it with any view of it. The device stores the claims of its confined tables. At first it did not, and an independent check saw a start with a new token take a view back (`restart-with-new-claims-takes-a-view-back`).
 
 **Also.** A new token did not have the next sync look up the device's last adds, so a new slice could be current without them (`new-slice-is-current-without-the-phones-own-adds`). And `unsubscribe` passed over a table that devices write (`unsubscribe-keeps-a-table-that-devices-write`).

@@ -228,9 +228,8 @@ fn a_new_token_changes_no_view_until_its_slices_have_come() {
         assert_ne!(written, sent);
         tablet.take_token(role, Claims::new("worker").with("team", team));
         assert_eq!(read_all(&tablet), written);
-        // Nothing stores the earlier claims, so only the edges' rows are left to show.
         tablet.update(app);
-        assert_eq!(read_all(&tablet), sent);
+        assert_eq!(read_all(&tablet), written);
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod archive;
 mod basis;
+mod claims;
 mod days;
 pub(crate) mod erased_levels;
 mod inquiry;
@@ -122,6 +123,12 @@ impl Subscriptions {
             erased: Levels::new(),
             edge_lacks_file: false,
         };
+        if let Some(earlier) = claims::load(disk, claims.subject())
+            && !subscriptions.has_tables_of(claims)
+            && subscriptions.has_tables_of(&earlier)
+        {
+            subscriptions.holder.set_claims(&earlier);
+        }
         subscriptions.set_claims(disk, claims);
         for levels in &dropped {
             subscriptions.take_over(disk, levels);
@@ -183,6 +190,11 @@ impl Subscriptions {
         self.each.values_mut().for_each(|it| it.set_claims(disk, claims));
         self.tell_shortfalls();
         self.keep_levels_in_use(disk);
+    }
+
+    /// Whether each table that it holds a slice of has the rows that `claims` select.
+    fn has_tables_of(&self, claims: &Claims) -> bool {
+        self.each.values().all(|it| !it.is_confined_table() || it.shows_slice_of(claims))
     }
 
     /// Has the holder choose anew what to derive its views from.
@@ -473,6 +485,11 @@ impl Subscriptions {
         }
         if progress == Progress::Done {
             self.each.entry(relation).and_modify(|it| it.has_missed_downloads = false);
+            if self.each.get(&relation).is_some_and(Subscription::is_confined_table)
+                && claims::load(disk, self.claims.subject()).as_ref() != Some(&self.claims)
+            {
+                claims::save(disk, &self.claims);
+            }
             self.tell_shortfalls();
             self.keep_levels_in_use(disk);
         }

@@ -56,8 +56,20 @@ impl Subscription {
 
     /// Whether the rows that show are the slice of earlier claims, of which no edge will say anything.
     pub fn shows_earlier_slice(&self) -> bool {
-        let present = || self.held.slice_id(self.archive.relation(), &self.slice.claims);
-        self.slice.ids.held.is_some_and(|id| id != present())
+        !self.shows_slice_of(&self.slice.claims)
+    }
+
+    /// Whether the rows that show, if they are a slice, are those that `claims` select.
+    pub fn shows_slice_of(&self, claims: &Claims) -> bool {
+        self.slice
+            .ids
+            .held
+            .is_none_or(|id| id == self.held.slice_id(self.archive.relation(), claims))
+    }
+
+    /// Whether it is the feed of a device table that has policies.
+    pub fn is_confined_table(&self) -> bool {
+        self.is_sliced() && self.held.table_fed_by(self.archive.relation()).is_some()
     }
 
     /// Stores those of the `erased` levels that its rows depend on, and that its own bounds do not reach.
