@@ -18,6 +18,7 @@ An independent check of `cd8b256e` found these. Each test is a case in `faults/c
 | Ctrl-C made a Python listener miss a change | The signal is raised in place of the call's result | It then listens anew, with a reset. A wait for a sync takes nothing | `python-listener-loses-a-change-to-an-interrupted-wait` |
 | A second waiter for a Python `Sync` never ended | The first took the outcome | The library keeps it | `python-sync-never-ends-for-its-second-waiter` |
 | C# saved U+FFFD for half an emoji | `Encoding.UTF8` replaces | An encoding that throws | `csharp-merges-keys-that-end-in-half-an-emoji` |
+| Two phones of one subject erased each other's pieces, and might never get through. It was known | An edge kept one batch for each subject | It keeps eight. One subject can so hold a quarter of that room, and not a thirty-second | `two-phones-of-one-player-erase-each-others-pieces` |
 
 Rust's `Value::from(f64)` still gives `NULL` for what is not finite. It cannot fail, and SQL's arithmetic rests on it, so a fix must remove it from a released interface.
 

@@ -10,3 +10,5 @@ GRANT SELECT ON tags, online, best TO operator;
 CREATE TABLE notes (id BIGINT PRIMARY KEY, author TEXT NOT NULL DEFAULT auth.uid(), note TEXT, stars BIGINT)
     WITH (writers = 'devices');
 GRANT ALL ON notes TO phone, operator;
+CREATE LOCAL TABLE gauge (id BIGINT PRIMARY KEY, level DOUBLE PRECISION);
+GRANT ALL ON gauge TO phone;

@@ -7,6 +7,7 @@
 //! | `intrude` | `ok`, having opened the folder a second time |
 //! | `add VARIABLE KEY` | How many writes have been saved |
 //! | `kinds` | `ok`, having written and read back every type, with every operation |
+//! | `real NUMBER` | `ok`, having put it in a row of `gauge` |
 //! | `ask` | `ok`, having asked for a sync |
 //! | `outcome` | Of that sync: `pending`, `done` or `unfinished` |
 //! | `told` | The same, of the last sync that the listener heard of |

@@ -138,6 +138,10 @@ impl<'a> Story<'a> {
         assert_eq!(game.ask("add nothing 1"), "Invalid");
         assert_eq!(game.ask("add refunds 1"), "Forbidden");
         assert_eq!(game.ask(&format!("token {}", self.cluster.token("another"))), "Invalid");
+        for number in ["NaN", "Infinity", "-Infinity"] {
+            assert_eq!(game.ask(&format!("real {number}")), "Invalid");
+        }
+        game.order("real 1.5");
         game.order("kinds");
         assert_eq!(game.sync(), "done");
         let tag = json!({

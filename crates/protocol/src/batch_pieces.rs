@@ -19,6 +19,8 @@ const PIECE_BYTES: usize = 16 << 10;
 const _: () = assert!(Updates::BYTES_MAX <= PIECE_BYTES * u64::BITS as usize);
 /// An edge keeps so many pieces, which is 32 MB.
 const KEPT_PIECES_MAX: usize = 2048;
+/// It keeps so many batches of one subject, who may have several devices.
+const SUBJECTS_BATCHES_MAX: usize = 8;
 /// An attempt ends after so many requests without headway, for each piece of its batch.
 const MISSES_PER_PIECE: u32 = 8;
 
@@ -48,13 +50,13 @@ pub struct Sending {
     noise: u64,
 }
 
-/// At an edge: the pieces of each subject's last batch.
+/// At an edge: the pieces of each subject's last batches.
 ///
 /// A whole batch stays too, since its request may be delayed or its reply lost. The batch that has
 /// had no new piece for longest gives way, never the newcomer.
 #[derive(Default)]
 pub struct KeptPieces {
-    batches: BTreeMap<String, KeptBatch>,
+    batches: BTreeMap<(String, Name), KeptBatch>,
     arrivals: u64,
 }
 
@@ -107,8 +109,9 @@ impl Sending {
 impl KeptPieces {
     /// Adds a piece from `subject`. Returns its batch, if that is now whole.
     pub fn join(&mut self, subject: &str, piece: &BatchPiece) -> Result<Bytes, Lacking> {
-        let is_same = |it: &KeptBatch| (it.name, it.count) == (piece.name, piece.count);
-        let mut batch = (self.batches.remove(subject).filter(is_same)).unwrap_or(KeptBatch {
+        let (key, is_same) =
+            ((subject.into(), piece.name), |it: &KeptBatch| it.count == piece.count);
+        let mut batch = (self.batches.remove(&key).filter(is_same)).unwrap_or(KeptBatch {
             name: piece.name,
             count: piece.count,
             ..KeptBatch::default()
@@ -118,16 +121,22 @@ impl KeptPieces {
         {
             self.arrivals += 1;
             batch.last_arrival = self.arrivals;
-            self.make_room(batch.pieces.len());
+            self.make_room(subject, batch.pieces.len());
         }
         let joined = batch.join();
         if !batch.pieces.is_empty() {
-            self.batches.insert(subject.into(), batch);
+            self.batches.insert(key, batch);
         }
         joined
     }
 
-    fn make_room(&mut self, pieces: usize) {
+    /// For one more batch of `subject`, with so many `pieces`.
+    fn make_room(&mut self, subject: &str, pieces: usize) {
+        let own = self.batches.range((subject.into(), [0; 16])..=(subject.into(), [u8::MAX; 16]));
+        if own.clone().count() >= SUBJECTS_BATCHES_MAX {
+            let oldest = own.map(|(_, it)| it.last_arrival).min();
+            self.batches.retain(|_, it| Some(it.last_arrival) != oldest);
+        }
         while pieces + self.count() > KEPT_PIECES_MAX {
             let oldest = self.batches.values().map(|it| it.last_arrival).min();
             self.batches.retain(|_, it| Some(it.last_arrival) != oldest);
@@ -210,6 +219,22 @@ mod tests {
     #[test]
     fn a_batch_arrives_though_each_request_goes_to_another_edge() {
         (2..6).for_each(|edges| assert!(attempts(&batch(200_000), usize::MAX, edges) <= 3));
+    }
+
+    #[test]
+    fn a_subjects_batches_do_not_erase_each_other_and_only_its_last_are_kept() {
+        let mut kept = KeptPieces::default();
+        let piece = |byte: u8, place| BatchPiece {
+            name: name(&[byte; 2]),
+            count: 2,
+            place,
+            content: vec![byte].into(),
+        };
+        let last = SUBJECTS_BATCHES_MAX as u8;
+        (0..=last).for_each(|byte| assert!(kept.join("ann", &piece(byte, 0)).is_err()));
+        assert_eq!(kept.count(), SUBJECTS_BATCHES_MAX);
+        (1..=last)
+            .for_each(|byte| assert_eq!(kept.join("ann", &piece(byte, 1)).unwrap(), [byte; 2][..]));
     }
 
     #[test]

@@ -147,6 +147,10 @@ export class Commands {
     return this.#device.discard(Number(write));
   }
 
+  async real(number: string) {
+    await this.#device.insertRow("gauge", { id: 1, level: Number(number) });
+  }
+
   async kinds() {
     const [device, { a, b, c, d, e, f, i, j }] = [this.#device, TAG];
     await device.subscribe("tags");

@@ -57,6 +57,7 @@ static class Player
             case "heard": return Show(mirror.OrderBy(row => row.Get<long>("id")));
             case "undelivered": return string.Join(" ", device.Undelivered().Select(row => string.Join(":", row.Columns.Select(row.Get<object>))));
             case "discard": device.Discard(long.Parse(words[1])); break;
+            case "real": device.InsertRow("gauge", ("id", 1), ("level", double.Parse(words[1], System.Globalization.CultureInfo.InvariantCulture))); break;
             case "kinds": Kinds(); break;
             default: throw new ArgumentException(words[0]);
         }

@@ -41,6 +41,7 @@ private class Player(val options: Options, val scope: CoroutineScope) {
             "heard" -> show(mirror.sortedBy { it.long("id") })
             "undelivered" -> device.undelivered().joinToString(" ") { row -> row.columns.joinToString(":") { "${row[it]}" } }
             "discard" -> device.discard(words[1].toLong())
+            "real" -> device.insertRow("gauge", mapOf("id" to 1, "level" to words[1].toDouble())).let { }
             "kinds" -> kinds()
             else -> error(words)
         }

@@ -190,6 +190,11 @@ static void use_every_kind(void) {
   assert(driftwood_subscribe(device, "\xff") == DRIFTWOOD_RESULT_INVALID);
 }
 
+static const char *put_real(const char *number) {
+  DriftwoodColumn columns[] = {{"id", *INTEGER(1)}, {"level", {.type = DRIFTWOOD_TYPE_REAL, .real = atof(number)}}};
+  return RESULTS[driftwood_insert_row(device, "gauge", columns, 2, NULL)];
+}
+
 static const char *obey(const char *command, const char *first, const char *second) {
 #define IS(word) (strcmp(command, word) == 0)
   if (IS("open")) return open_device(), "ok";
@@ -207,6 +212,7 @@ static const char *obey(const char *command, const char *first, const char *seco
   if (IS("heard")) return print_heard(), "";
   if (IS("undelivered")) return print_undelivered(), "";
   if (IS("discard")) return RESULTS[driftwood_discard(device, atoi(first))];
+  if (IS("real")) return put_real(first);
   if (IS("kinds")) return use_every_kind(), "ok";
   abort();
 }

@@ -96,6 +96,9 @@ class Player:
     def discard(self, write):
         self.device.discard(int(write))
 
+    def real(self, number):
+        self.device.insert_row("gauge", {"id": 1, "level": float(number)})
+
     def kinds(self):
         device = self.device
         device.subscribe("tags")

@@ -54,3 +54,9 @@ fn a_row_that_a_full_edge_cannot_store_stays_on_its_device_until_there_is_room()
     eventually(|| other.sync().is_ok_and(|it| it.current));
     assert!(other.rows("notes").unwrap() == device.rows("notes").unwrap());
 }
+
+#[test]
+#[should_panic(expected = "NaN is taken for NULL")]
+fn known_issue_rust_takes_a_number_that_is_not_finite_for_null() {
+    assert_ne!(driftwood::Value::from(f64::NAN), driftwood::Value::Null, "NaN is taken for NULL");
+}

@@ -53,6 +53,10 @@ impl Device {
 
     /// An input that it holds, and no view needs any more.
     pub(super) fn needless_input(&self) -> Option<RelationId> {
+        // Another application's views may need any.
+        if self.subscriptions.has_dormant() {
+            return None;
+        }
         let wanted = if self.inputs.is_empty() { BTreeSet::new() } else { self.wanted_inputs() };
         self.inputs.iter().copied().find(|it| !wanted.contains(it))
     }

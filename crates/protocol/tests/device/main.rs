@@ -24,6 +24,7 @@ mod resumed;
 mod rows;
 mod sealed;
 mod sets;
+mod sharing;
 mod slices;
 mod sources;
 mod starts;

@@ -30,6 +30,7 @@ impl Subscriptions {
             subscription.follow(disk, &mut self.holder, &version.app);
             subscription.set_claims(disk, &self.claims);
         }
+        self.tell_shortfalls();
     }
 }
 
