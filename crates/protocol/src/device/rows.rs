@@ -18,7 +18,7 @@ use super::{
 use crate::{OpenError, Storage, SyncReply, Update, storage::Space, stored};
 
 const UNREFLECTED: &[u8] = b"own rows";
-const OVERRULED: &[u8] = b"overruled rows";
+const OVERRULED: &[u8] = local_entries::OVERRULED;
 const BLIND: &[u8] = b"time of blind rows";
 const LOCAL: &[u8] = local_entries::ROWS;
 
@@ -74,7 +74,8 @@ impl OwnWrite {
         disk: &mut dyn Storage,
     ) {
         if !std::mem::replace(&mut self.is_reported, true) {
-            self.save(OVERRULED, *table, key, disk);
+            let write = RowWrite { table: *table, key: key.clone(), state: self.state.clone() };
+            local_entries::set(disk, &self.disk_key(OVERRULED), Some(&encode(&write)));
             overruled.insert((self.id, self.place));
         }
     }
@@ -385,7 +386,7 @@ impl Device {
         let had_any =
             self.rows.overruled.extract_if((id, 0)..=(id, u32::MAX), |_| true).count() > 0;
         if had_any {
-            disk.delete_prefix(&Space::Device.key(&[OVERRULED, &id.0.to_be_bytes()]));
+            local_entries::remove_all(disk, &Space::Device.key(&[OVERRULED, &id.0.to_be_bytes()]));
         }
         had_any
     }

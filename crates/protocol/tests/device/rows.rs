@@ -7,8 +7,9 @@ use driftwood_flow::{
 };
 use driftwood_lattice::RowState;
 use driftwood_protocol::{
-    Caller, Durability, MemoryStorage, Refusal, Request, Tuning, Update, Updates, Write,
-    device::{DeviceError, Holdup, Stage, WriteId},
+    Caller, Durability, MemoryStorage, Refusal, Request, STORAGE_VERSION, Tuning, Update, Updates,
+    Write,
+    device::{Device, DeviceError, Holdup, Stage, WriteId},
 };
 
 use crate::{cluster::Cluster, phone::Phone};
@@ -437,6 +438,25 @@ fn an_overruled_insert_is_listed_until_it_is_discarded_and_may_be_made_again() {
         (cluster.settled("forms").as_str(), bo.device.status().overruled),
         ("red 1 again false", 0)
     );
+}
+
+#[test]
+fn a_salvage_reports_the_loss_of_an_overruled_write_and_not_that_of_a_download() {
+    let (mut cluster, mut ada, mut bo) = two_with_a_form();
+    ada.try_edit(20_000, &[insert(1, "busy"), delete(1)]).unwrap();
+    ada.catch_up(&mut cluster, 0);
+    let write = bo.edit(9000, insert(1, "again"));
+    bo.catch_up(&mut cluster, 1);
+    let reports = |bo: &Phone, lost: &[u8]| {
+        let (mut disk, strays) = (bo.disk.clone(), Default::default());
+        disk.0.retain(|key, _| !key.starts_with(lost));
+        let salvaged =
+            Device::salvage(APP.clone(), &bo.identity, STORAGE_VERSION, disk, &strays, None);
+        salvaged.unwrap().has_lost_writes
+    };
+    assert!(reports(&bo, b"\x10overruled rows") && !reports(&bo, b"\x13"));
+    bo.device.discard(&mut bo.disk, write).unwrap();
+    assert!(!reports(&bo, b"\x10overruled rows"));
 }
 
 #[test]
