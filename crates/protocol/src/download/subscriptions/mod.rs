@@ -82,7 +82,7 @@ impl Subscriptions {
     /// Reads every subscription from `disk`, with any download that was under way.
     ///
     /// Each reads in the columns that `app` gives it. One that `app` lacks is erased, unless the disk is
-    /// [shared](Self::set_shared).
+    /// shared with other applications.
     pub fn open(app: Arc<App>, claims: &Claims, disk: &mut dyn Storage) -> Result<Self, OpenError> {
         let version = disk.get(&Space::Views.key(&[VERSION])).map(|record| stored::decode(&record));
         let version: Option<Version> =
