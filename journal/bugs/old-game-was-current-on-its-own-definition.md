@@ -16,4 +16,6 @@
 
 So it takes a list of words. It is complete, since it was read from the difference between the two releases' compilers.
 
+**A wrong guess.** We first told that release by its lack of narrow tallies, which `cd8b256e` lacks too. An independent check found that its applications then got no such view (`earlier-game-gets-no-view-with-a-left-join`). Only `c662031f` announces the first form of packs.
+
 **Tests.** `sources::a_game_of_the_first_release…`, `old-game-calls-its-old-view-current-under-new-sql` and `old-game-calls-a-view-current-that-gained-a-filter`.

@@ -7,6 +7,7 @@ use driftwood_protocol::{
     LedgerId, MemoryStorage, Refusal, Request, Response, Start, SyncReply,
     device::{Device, DeviceError, Exchange, Identity, Outcome, Session, WriteId},
 };
+use driftwood_wire::{Features, device::Feature};
 
 use crate::cluster::{APP, Cluster, id};
 
@@ -124,13 +125,14 @@ impl Phone {
         self.finish(cluster, seat, session)
     }
 
-    /// Syncs at the first edge, and announces only what a game of `c662031f` does.
-    pub fn sync_as_first_release(&mut self, cluster: &mut Cluster) -> Outcome {
+    /// Syncs at the first edge, and announces what a game of `cd8b256e` does, or else one of the first release.
+    pub fn sync_as_earlier_release(&mut self, cluster: &mut Cluster, is_first: bool) -> Outcome {
         let mut session = self.device.begin_sync();
         while session.outcome().is_none() {
             let mut exchange = self.request(&session);
             let features = &mut exchange.request.sdk.features;
-            *features = features.without(driftwood_wire::device::Feature::NarrowTalliesV1);
+            let packs = Features::from_iter(is_first.then_some(Feature::PacksV1));
+            *features = Features(features.without(Feature::NarrowTalliesV1).0 | packs.0);
             let reply = cluster.sync(0, self.identity.caller(), &exchange.request);
             let Self { device, disk, .. } = self;
             device.receive(cluster.now_ms, disk, &mut session, &exchange, &reply).unwrap();

@@ -270,7 +270,8 @@ fn a_game_of_the_first_release_is_not_served_a_view_that_it_cannot_compile() {
         let app = Arc::new(App::from_sql(&sql).unwrap());
         let mut cluster = Cluster::running(app.clone(), 1, Tuning::default());
         let mut phone = phone_of(app, "phone", "red", &["v"]);
-        assert_eq!(phone.sync_as_first_release(&mut cluster).current, is_served, "{query}");
+        assert_eq!(phone.sync_as_earlier_release(&mut cluster, true).current, is_served, "{query}");
+        assert!(phone.sync_as_earlier_release(&mut cluster, false).current, "{query}");
         assert!(phone.sync(&mut cluster, 0).current, "{query}");
     }
 }

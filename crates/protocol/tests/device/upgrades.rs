@@ -739,7 +739,7 @@ fn a_game_of_c662031f_is_sent_every_key_and_exact_counts_but_no_more_of_a_limit(
         assert!(is_whole(phone.sync(&mut cluster, 0)));
         assert_eq!(held(&phone), narrow, "{query}");
 
-        let outcome = phone.sync_as_first_release(&mut cluster);
+        let outcome = phone.sync_as_earlier_release(&mut cluster, true);
         assert_eq!(is_whole(outcome), !query.contains("LIMIT"), "{query}");
         assert_eq!(held(&phone), wide, "{query}");
     }

@@ -124,8 +124,9 @@ impl OpenSync {
             batches.len() == 1 && !batches[0].0.is_note() && !request.downloads.is_empty();
         let is_sole = is_sole && request.unreflected.is_empty();
         let reflection = if is_sole { Reflection::Published } else { Reflection::SafeCounts };
-        let is_of_first_release = !request.sdk.features.has(Feature::NarrowTalliesV1);
-        if is_of_first_release {
+        // No later release announces those packs.
+        let is_of_first_release = request.sdk.features.has(Feature::PacksV1);
+        if !request.sdk.features.has(Feature::NarrowTalliesV1) {
             let app = &state.amendments.safe_version.app;
             let asked = request.downloads.iter().map(|it| it.relation);
             let served = asked.filter(|&id| app.may_read(&caller.role, id));
