@@ -20,5 +20,7 @@ An independent check of `cd8b256e` found these, but for the last two. [The brows
 Chromium may empty a damaged database by itself, and says so in `dataLoss`. The device reports that as a loss. No test provokes it.
 The browser now also tells the core its worker's uptime, so that a clock which is set back brings no day back while the worker lives. That is untested in a browser.
 
+**Open.** A query that sums 4,900 terms overflows Chromium's stack before it is refused. The call fails with `Internal`, the next starts another worker, and no write is lost. One of 2,500 or 20,000 terms is `Invalid`.
+
 **The game** stored the sign-in's reply before it checked it, had no timeouts, and seeded its rows at each start. It now starts from its stored session, and its service worker prefers its own files to an error page or a wait of 2 s.
 It also syncs every 5 s while it is offline, and tells its other tabs of an impression. The browsers' test of the example plays the error page and the hang.

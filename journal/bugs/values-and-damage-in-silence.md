@@ -15,6 +15,7 @@ An independent check of `cd8b256e` found these. Each test is a case in `faults/c
 | A worker thread of Node kept the folder locked | Its sync had a clone of the device | The device is closed when its calls end | `ended-worker-thread-keeps-the-folder-locked` |
 | An update that gave a local column a default showed that in place of the saved values | Values lie under hashes of declarations, and no `apply` guards a local table | See below | `updated-game-changes-the-values-of-its-local-rows` |
 | The copy of the outbox could lack writes for good after a power cut. It was known | It was never synced, nor checked at open | It is both. That costs a third fsync for each write, and a read of the outbox at each open | `second-copy-of-a-write-is-lost-in-a-power-cut` |
+| A deleted row's text stayed in that copy | A page that is blanked is put, and only a delete renewed the copy | So does a sync that has folded anything, and each open | `deleted-value-stays-in-the-copy-of-the-outbox`, `a_folded_row_leaves_the_copy_of_the_outbox_of_a_device_that_stays_open` |
 | Ctrl-C made a Python listener miss a change | The signal is raised in place of the call's result | It then listens anew, with a reset. A wait for a sync takes nothing | `python-listener-loses-a-change-to-an-interrupted-wait` |
 | A second waiter for a Python `Sync` never ended | The first took the outcome | The library keeps it | `python-sync-never-ends-for-its-second-waiter` |
 | C# saved U+FFFD for half an emoji | `Encoding.UTF8` replaces | An encoding that throws | `csharp-merges-keys-that-end-in-half-an-emoji` |

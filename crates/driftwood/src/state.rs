@@ -52,6 +52,7 @@ pub(crate) struct State {
     store: Option<Store>,
     held: Held,
     spare: SpareFile,
+    folded_at_trim: Option<u64>,
     core: Option<Box<Core>>,
     pub(crate) token: Token,
     pub(crate) queues: Queues,
@@ -72,6 +73,7 @@ impl State {
             store,
             held,
             spare,
+            folded_at_trim: None,
             core,
             token,
             queues,
@@ -160,6 +162,11 @@ impl State {
 
     /// Gives back the room that a large download took: the next write may be days away.
     pub(crate) fn trim_disk(&mut self) {
+        // A sync erases folded rows within their page too, which the copy does not take for a delete.
+        let folded = self.core.as_ref().map(|core| core.status().folded);
+        if std::mem::replace(&mut self.folded_at_trim, folded) != folded {
+            self.store.iter_mut().for_each(Store::outdate_copies);
+        }
         self.renew_copies();
         if let Err(error) = self.scrub_disk() {
             tracing::debug!(%error, "cannot scrub the database; the next sync tries again");

@@ -350,6 +350,11 @@ impl Store {
         self.copies = Some(Copies::open(folder, space));
     }
 
+    /// Says that the copy has earlier values which must not stay.
+    pub fn outdate_copies(&mut self) {
+        self.copies.iter_mut().for_each(|it| it.note_delete(&[it.space()]));
+    }
+
     /// Adds what that copy lacks, and drops what has been deleted. Call it between transactions.
     pub fn renew_copies(&mut self) -> Result<(), StoreError> {
         let outdated = self.copies.as_ref().filter(|it| it.is_outdated());

@@ -56,6 +56,21 @@ fn a_row_that_a_full_edge_cannot_store_stays_on_its_device_until_there_is_room()
 }
 
 #[test]
+fn a_folded_row_leaves_the_copy_of_the_outbox_of_a_device_that_stays_open() {
+    const TEXT: &str = "the code of the safe is 4711";
+    let edges = Edges::started(SQL, 1);
+    let device = open(&edges, "ada");
+    let copy_has_it = || {
+        let copy = std::fs::read(edges.path("ada").join("driftwood.outbox")).unwrap();
+        copy.windows(TEXT.len()).any(|it| it == TEXT.as_bytes())
+    };
+    device.insert_row("notes", [("id", 1.into()), ("body", TEXT.into())]).unwrap();
+    device.delete_row("notes", 1).unwrap();
+    assert!(copy_has_it());
+    eventually(|| device.sync().is_ok() && !copy_has_it());
+}
+
+#[test]
 #[should_panic(expected = "NaN is taken for NULL")]
 fn known_issue_rust_takes_a_number_that_is_not_finite_for_null() {
     assert_ne!(driftwood::Value::from(f64::NAN), driftwood::Value::Null, "NaN is taken for NULL");
