@@ -44,13 +44,16 @@ One run each, on a machine that was doing other work. 150 real edges share three
 
 Other changes lie between the two, and the machine was busier in the first. Nothing was run above 150 edges, so the 150 backward reads among 1,000, and the 300 edges that did not agree, stay untraced.
 
+The simulator played `--slow-edges --changes` and `--slow-edges --healing` 900 times each, from seeds 30000 and 40000, where 5,000 were wanted. Two of the first kind failed. In 30417 the judge was wrong.
+In 30291 an edge shows an add that only two other disks hold. That is not about "current", fails at `2645536c` too, and is not traced.
+
 ## What it costs
 
 - After a backlog of carried batches, no edge is current for up to 10 s longer.
 - While a keeper awaits the book of a mate that answers, its watchers are not current until they have another contact.
 - A keeper that has lost the links to both mates is not current until one is back.
 - An edge that is late with a layout takes "current" from its members until it has that.
-- In a fault that leaves most edges stale, more syncs end as not current, where they used to wait it out.
+- In a fault that leaves most edges stale, more syncs end as not current, where they used to wait it out. In `every-fault.toml` 84 of 483 do; we have no figure from before.
 
 ## Wrong guesses
 
