@@ -90,22 +90,24 @@ fn sift(tally: &Relation, rows: &[Cells]) -> Result<String> {
             .map(|at| row.get(at).and_then(Option::as_deref).map_or("NULL".into(), quoted_hex));
         Ok(format!("{{{}}}", sql::list(cells.chain([quoted_hex(&ascii_json(row)?)]))))
     };
-    let lines = rows.iter().map(line).collect::<Result<Vec<_>>>()?.join(",");
+    let all = rows.iter().map(line).collect::<Result<Vec<_>>>()?.join(",");
+    // A column would hide a variable of its name, and no column has a space in its name.
+    let [lines, low, ends] = [r#""all lines""#, r#""first line""#, r#""last lines""#];
     // A cell is decoded only when its row is tried, since the database's encoding may lack a letter.
-    let cell = |row, at| format!("convert_from(decode(lines[{row}][{at}], 'hex'), 'UTF8')");
+    let cell = |row, at| format!("convert_from(decode({lines}[{row}][{at}], 'hex'), 'UTF8')");
     let values = (1..).zip(&tally.columns).map(|(at, it)| format!("{}::{}", cell("n", at), it.ty));
-    let source = format!("SELECT {} FROM generate_series(low, ends[1]) n", sql::list(values));
-    let (upsert, json, name) = (sql::upsert(tally, &source), cell("low", width + 1), &tally.name);
+    let source = format!("SELECT {} FROM generate_series({low}, {ends}[1]) n", sql::list(values));
+    let (upsert, json, name) = (sql::upsert(tally, &source), cell(low, width + 1), &tally.name);
     let transient = TRANSIENT_STATES.join("|");
     Ok(format!(
         "DO $$ #variable_conflict use_column
         DECLARE
-            lines text[] := '{{{lines}}}';
-            low int := 1;
+            {lines} text[] := '{{{all}}}';
+            {low} int := 1;
             origin text;
-            ends int[] := ARRAY[array_length(lines, 1)];
+            {ends} int[] := ARRAY[array_length({lines}, 1)];
             kept bigint := (SELECT coalesce(max(number), 0) FROM {TABLE} WHERE tally = '{name}');
-        BEGIN WHILE low <= ends[1] LOOP
+        BEGIN WHILE {low} <= {ends}[1] LOOP
             BEGIN
                 {upsert};
             EXCEPTION WHEN OTHERS OR assert_failure OR query_canceled THEN
@@ -113,15 +115,15 @@ fn sift(tally: &Relation, rows: &[Cells]) -> Result<String> {
                 IF SQLSTATE ~ '^({transient})' AND split_part(origin, chr(10), 1) !~ 'RAISE' THEN
                     RAISE;
                 END IF;
-                IF low < ends[1] THEN
-                    ends := (low + ends[1]) / 2 || ends;
+                IF {low} < {ends}[1] THEN
+                    {ends} := ({low} + {ends}[1]) / 2 || {ends};
                     CONTINUE;
                 END IF;
                 kept := kept + 1;
                 INSERT INTO {TABLE} (number, tally, cells, cause) VALUES (kept, '{name}', {json}, SQLERRM);
             END;
-            low := ends[1] + 1;
-            ends := ends[2:];
+            {low} := {ends}[1] + 1;
+            {ends} := {ends}[2:];
         END LOOP; END $$"
     ))
 }

@@ -63,7 +63,8 @@ pub fn replace_row(table: &Relation, columns: &[Column], source: &str) -> String
     let values = list(values.map(|it| format!("\"{0}\" = excluded.\"{0}\"", it.name)));
     let action = if values.is_empty() { "NOTHING".into() } else { format!("UPDATE SET {values}") };
     let (name, columns, key) = (&table.name, names(columns), key(table));
-    format!("INSERT INTO \"{name}\" ({columns}) {source} ON CONFLICT ({key}) DO {action}")
+    // Without the alias, a table that is named `excluded` would hide the new row.
+    format!("INSERT INTO \"{name}\" AS t ({columns}) {source} ON CONFLICT ({key}) DO {action}")
 }
 
 /// A counter stops at the limit of a `BIGINT`, as at an edge. An overflow would stop the export for good.
