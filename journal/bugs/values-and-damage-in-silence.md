@@ -26,7 +26,8 @@ Rust's `Value::from(f64)` still gives `NULL` for what is not finite. It cannot f
 ## A local table that is declared anew
 
 To carry values over by name would work for a new default, and not for a new type, key or `keep`. Tabs of two versions would also carry them to and fro. So the device notes each declaration, and refuses a file that would hide entries, as `apply` does.
-A folder of version 11 has no such note, so a change in the very update that brings this release goes unnoticed.
+The notes were not enough, as a second check found. A folder of version 11 has none (`game-updated-with-its-sdk-changes-local-values`), and an earlier application may save a row without a later one's required column (`local-row-of-a-rolled-back-game-vanishes`).
+So each open also looks at the rows. A tally or a key that changes in the very update which brings this release still goes unnoticed, since it looks like one that was dropped.
 
 ## Local entries
 

@@ -1,6 +1,6 @@
 // The package in a browser. A page only posts calls to a worker, which all tabs of a device share.
 
-import type { Answer, Call, Connection, Settings } from "./calls.js";
+import type { Answer, Call, Connection, Holdings, Settings } from "./calls.js";
 import { type Device as Opened, opener } from "./device.js";
 import { DriftwoodError, invalid } from "./error.js";
 import { Line } from "./line.js";
@@ -36,6 +36,7 @@ class Tab implements Connection {
   readonly #settings: Settings;
   readonly #left = new AbortController();
   #line: Line | undefined;
+  #holdings: Holdings = { origin: undefined, undelivered: 0 };
 
   constructor(name: string, settings: Settings) {
     [this.#name, this.#settings] = [name, settings];
@@ -59,13 +60,14 @@ class Tab implements Connection {
       return { json: null };
     }
     const answer = await (this.#line ?? this.#join({ bringsToken: false, isAlone: false })).call(call);
+    this.#holdings = answer.holdings ?? this.#holdings;
     if ("setToken" in call) this.#settings.token = call.setToken;
     if ("setEdges" in call) this.#settings.edges = call.setEdges;
     return answer;
   }
 
   #join(how: { bringsToken: boolean; isAlone: boolean }): Line {
-    const settings = { ...this.#settings, arrival: { ...how, session: recallSession(this.#name) } };
+    const settings = { ...this.#settings, arrival: { ...how, ...this.#holdings, session: recallSession(this.#name) } };
     return (this.#line = new Line(settings, {
       onOpen: ({ json, session }) => {
         this.version = json as string;

@@ -6,8 +6,16 @@ import { Reader, type Tagged } from "./values.js";
 
 export type Settings = Options & { syncIntervalMs: number; arrival?: Arrival };
 
+/** What a page knows of the store, in case that is cleared and its worker ends too. */
+export interface Holdings {
+  /** The store's first commit. */
+  origin: string | undefined;
+  /** How many of its writes no edge may have. */
+  undelivered: number;
+}
+
 /** How a page comes to a device. */
-export interface Arrival {
+export interface Arrival extends Holdings {
   /** It has called `open`, and has not only lost its worker. Otherwise the device's token and edges stand. */
   bringsToken: boolean;
   /** No other page has the device open. */
@@ -62,6 +70,8 @@ export interface Answer {
   values?: Uint8Array;
   /** With a browser's answer to `open`. */
   session?: number | undefined;
+  /** With each of a browser's other answers. */
+  holdings?: Holdings;
 }
 
 /** The answer to `sync` and `syncAfter`. Syncs are numbered from 1. */

@@ -3,6 +3,7 @@
 // Invariant: a commit goes in only on top of the one that this worker has in memory, which the head names.
 // So several workers may use one device, as when pages of two builds are open. The lock only spares them conflicts.
 
+import type { Arrival, Holdings } from "./calls.js";
 import { Pages } from "./pages.js";
 import { countHolders, holdLock } from "./ports.js";
 import { ended, result } from "./requests.js";
@@ -43,6 +44,10 @@ export class Refusal extends Error {
 
 export class Database {
   readonly session: Session;
+  /** As the module has last told it. */
+  undelivered = 0;
+  /** That of the store which the first page had under an earlier worker. */
+  readonly #earlierOrigin: string | undefined;
   readonly #name: string;
   readonly #open = new AbortController();
   /** The name of a lock that each worker of this device shares. */
@@ -59,10 +64,15 @@ export class Database {
   #blockedAtMs = -Infinity;
   #onLeave: (() => void)[] = [];
 
-  constructor(name: string, session: number | undefined) {
+  constructor(name: string, arrival: Arrival | undefined) {
     this.#name = `driftwood ${name}`;
-    this.session = new Session(name, session);
+    this.#earlierOrigin = arrival?.origin;
+    this.session = new Session(name, arrival?.session);
     this.#presence = holdLock(this.#open.signal, `driftwood workers of ${name}`);
+  }
+
+  get holdings(): Holdings {
+    return { origin: this.#head?.origin, undelivered: this.undelivered };
   }
 
   /** Waits for a turn, which `leave` must end even if this fails. If the module's entries are outdated, it must `read`. */
@@ -155,7 +165,8 @@ export class Database {
     if (known !== undefined && head?.commit === known?.commit) return { isNew: false };
     await this.session.follow(head?.session, known === undefined);
     this.#reading = { head, pages: new Pages() };
-    const isCleared = Boolean(known && (!head || (known.origin && known.origin !== head.origin)));
+    const origin = known === undefined ? this.#earlierOrigin : known?.origin;
+    const isCleared = Boolean(origin ? origin !== head?.origin : known && !head);
     return { isNew: true, head, session: this.session.id, isCleared, isDropped: this.#isDropped };
   }
 

@@ -7,7 +7,8 @@ import { join, Reader, utf8 } from "./values.js";
 
 /** What the module may ask for. */
 type Request =
-  | { do: "enter" | "page" | "leave" }
+  | { do: "enter" | "page" }
+  | { do: "leave"; undelivered: number }
   | ({ do: "commit" } & Commit)
   | { do: "sleep"; ms: number }
   | ({ do: "fetch" } & Fetch)
@@ -97,6 +98,7 @@ async function serve(message: Reader, { database, fetcher }: Surroundings): Prom
       await new Promise((resolve) => setTimeout(resolve, request.ms));
       break;
     case "leave":
+      database.undelivered = request.undelivered;
       database.leave();
       break;
     case "abort":

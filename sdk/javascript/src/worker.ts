@@ -6,7 +6,6 @@ import { CLOSED, DriftwoodError, failureOf } from "./error.js";
 import { Fetcher } from "./fetcher.js";
 import { Host } from "./host.js";
 import { holdLock, type ToPage, type ToWorker } from "./ports.js";
-import type { Session } from "./session.js";
 import { instantiate } from "./wasm.js";
 
 const MINUTE_MS = 60_000;
@@ -14,7 +13,7 @@ const MINUTE_MS = 60_000;
 interface Shared {
   host: Host;
   opened: Answer;
-  session: Session;
+  database: Database;
   edges: string;
 }
 
@@ -44,7 +43,7 @@ async function compile(): Promise<WebAssembly.Module> {
 
 async function start(settings: Settings): Promise<Shared> {
   const module = (compiled ??= await compile());
-  const [database, fetcher] = [new Database(settings.name ?? "", settings.arrival?.session), new Fetcher()];
+  const [database, fetcher] = [new Database(settings.name ?? "", settings.arrival), new Fetcher()];
   // A module that has trapped is beyond use. The tabs start another worker, from what is stored.
   const onCrash = (cause: string) => {
     host.end({ kind: "Internal", message: `Driftwood has failed; writes are kept, and please report it: ${cause}` });
@@ -54,7 +53,7 @@ async function start(settings: Settings): Promise<Shared> {
     });
   };
   const host: Host = new Host(await instantiate(module, { database, fetcher, onCrash }));
-  return { host, opened: await host.call({ open: settings }), session: database.session, edges: JSON.stringify(settings.edges) };
+  return { host, opened: await host.call({ open: settings }), database, edges: JSON.stringify(settings.edges) };
 }
 
 class Tab {
@@ -88,9 +87,10 @@ class Tab {
     if (!shared || !tabs.has(this)) throw new DriftwoodError(CLOSED);
     if ("unlisten" in call) this.#listeners.delete(call.unlisten);
     if ("setEdges" in call) shared.edges = "";
-    const answer = await shared.host.call(call);
+    const { host, database } = shared;
+    const answer = await host.call(call);
     if ("listen" in call) this.#listeners.add(answer.json as number);
-    return answer;
+    return { ...answer, holdings: database.holdings };
   }
 
   /** A later tab brings its token and its edges. The other settings stay the first one's. */
@@ -104,7 +104,7 @@ class Tab {
     }
     shared ??= await start(settings);
     tabs.add(this);
-    return { json: shared.opened.json, session: shared.session.id };
+    return { json: shared.opened.json, session: shared.database.session.id };
   }
 
   async #leave(): Promise<Answer> {

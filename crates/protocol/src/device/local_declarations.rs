@@ -4,13 +4,16 @@
 //! `apply` refuses such a change, but the cluster's file need not have local variables. So a device refuses it
 //! too, while it has entries that the change would hide.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftwood_flow::{App, Column, Key, Relation, RelationId, Value};
 use driftwood_lattice::table::ColumnId;
 use serde::{Deserialize, Serialize};
 
-use super::local_entries::{LEVELS, ROWS};
+use super::{
+    local_entries::{LEVELS, ROWS},
+    rows,
+};
 use crate::{OpenError, Storage, storage::Space, stored};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -52,10 +55,40 @@ pub(super) fn check(disk: &mut dyn Storage, app: &App) -> Result<(), OpenError> 
         }
         declared.columns.extend(relation.columns.iter().map(|it| (it.name.clone(), it.id())));
     }
+    if let Some(name) = misread_table(disk, app, &before) {
+        return Err(OpenError::Redeclared(name));
+    }
     if after != before {
         disk.put(&key, &stored::encode(&after));
     }
     Ok(())
+}
+
+/// A table whose rows themselves show that `app` would misread them. An earlier application may have left out a
+/// required column. And storage version 11 `noted` no declarations: there a column was declared anew if a row has
+/// one that the table lacks, and lacks one that it has.
+fn misread_table(
+    disk: &mut dyn Storage,
+    app: &App,
+    noted: &BTreeMap<String, Declaration>,
+) -> Option<String> {
+    let mut misread = None;
+    disk.scan(&Space::Device.key(&[ROWS]), &mut |_, record| {
+        let Some(row) = rows::decode(record).filter(|it| it.state.is_present()) else { return };
+        let Some(table) = app.get(row.table) else { return };
+        let is_redeclared = || {
+            let declared =
+                BTreeSet::from_iter(table.columns[table.key_len..].iter().map(Column::id));
+            let stored = BTreeSet::from_iter(row.state.values().map(|it| it.0));
+            !stored.is_subset(&declared) && !declared.is_subset(&stored)
+        };
+        if table.row_in(&row.key, &row.state).is_none()
+            || !noted.contains_key(&table.name) && is_redeclared()
+        {
+            misread = Some(table.name.clone());
+        }
+    });
+    misread
 }
 
 fn has_entries(disk: &mut dyn Storage, variable: RelationId) -> bool {

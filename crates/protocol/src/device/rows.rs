@@ -151,7 +151,7 @@ fn encode(write: &RowWrite) -> bytes::Bytes {
     stored::encode(&(write.table, write.encode()))
 }
 
-fn decode(record: &[u8]) -> Option<RowWrite> {
+pub(super) fn decode(record: &[u8]) -> Option<RowWrite> {
     let (table, encoded): (_, Row) = stored::decode(record).ok()?;
     RowWrite::decode(table, &encoded)
 }

@@ -71,10 +71,12 @@ impl Device {
         }
     }
 
-    /// How many of its updates no edge may have.
+    /// How many of its updates no edge may have. Doubts that are not discarded count as one.
     pub fn undelivered_count(&self) -> u64 {
         let (streams, gaps) = (self.record.outbox.streams(), self.record.outbox.gaps());
-        streams.iter().map(|it| gaps.undelivered(it).without(gaps.refused().iter()).len()).sum()
+        let counts =
+            streams.iter().map(|it| gaps.undelivered(it).without(gaps.refused().iter()).len());
+        counts.sum::<u64>() + u64::from(self.record.outbox.has_open_doubts())
     }
 
     /// Says that an earlier disk of this device is gone, with `count` updates that were not safe. They

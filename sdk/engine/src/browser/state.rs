@@ -32,6 +32,8 @@ pub struct Arrival {
     brings_token: bool,
     /// No other page has the device open.
     is_alone: bool,
+    /// As its last worker had [`State::undelivered`].
+    undelivered: u64,
 }
 
 /// Where the state rests between turns.
@@ -80,7 +82,7 @@ impl Shared {
             arrival,
             session: 0,
             boot: host::random() as u64,
-            undelivered: 0,
+            undelivered: arrival.undelivered,
             cleared: 0,
             is_dropped: false,
             core: None,
@@ -124,8 +126,9 @@ impl DerefMut for Turn<'_> {
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         self.shared.token.borrow_mut().clone_from(&self.token.text);
+        let undelivered = self.undelivered + self.cleared;
         self.shared.state.set(self.state.take());
-        host::order(json!({ "do": "leave" }));
+        host::order(json!({ "do": "leave", "undelivered": undelivered }));
     }
 }
 
