@@ -31,6 +31,8 @@ use crate::{
 /// Finds the slices of one view. See [`Replica::publish_slices`](crate::Replica::publish_slices).
 pub struct Slices {
     carriers: Vec<Carrier>,
+    /// See [`Cut::vital_slices`].
+    vital: Vec<usize>,
     /// Each comes after those inside it.
     subqueries: Vec<Memberships>,
     /// For each condition under which a tally is scanned, the keys that have been written.
@@ -105,9 +107,15 @@ impl Member {
 impl Slices {
     /// An empty index, and the plans whose derivations it must be [fed](Self::apply). The first of
     /// those are the carriers', in their order.
-    pub(crate) fn new(app: &App, cut: &Cut, masks: &[Mask]) -> (Self, Vec<Arc<Plan>>) {
+    pub(crate) fn new(
+        app: &App,
+        view: RelationId,
+        cut: &Cut,
+        masks: &[Mask],
+    ) -> (Self, Vec<Arc<Plan>>) {
         let mut slices = Self {
             carriers: Vec::new(),
+            vital: cut.vital_slices(app, view),
             subqueries: Vec::new(),
             scanned: Vec::new(),
             lookups: cut.lookups.clone(),
@@ -137,7 +145,7 @@ impl Slices {
         (slices, inputs)
     }
 
-    /// The members of the slice of `claims`, by id, each once.
+    /// The members of the slice of `claims`, by id, each once. There are none if one side of a product has none.
     ///
     /// It costs the memberships of these claims, and the rows that their equalities and lists select.
     pub fn members(&self, claims: &Claims) -> Vec<Member> {
@@ -147,10 +155,14 @@ impl Slices {
             reader.answers.push((&subquery.query, answer));
         }
         let mut members = Vec::new();
-        for Carrier { index, .. } in &self.carriers {
+        for (place, Carrier { index, .. }) in self.carriers.iter().enumerate() {
+            let before = members.len();
             index.search(&reader, |found| {
                 members.push(Member { id: *found.item, membership: found.chain });
             });
+            if members.len() == before && self.vital.contains(&place) {
+                return Vec::new();
+            }
         }
         members.sort_unstable();
         let mut count = 1;

@@ -123,6 +123,24 @@ impl Cut {
         self.whole_tallies[&tally].iter().cloned().collect()
     }
 
+    /// The sliced carriers without which `view` has no row, if it has others that would be sent all the same.
+    pub fn vital_slices(&self, app: &App, view: RelationId) -> Vec<usize> {
+        let (mut waiting, mut vital) = (Factors::of(app, view).plans, Vec::new());
+        while let Some(plan) = waiting.pop().filter(|_| self.carriers.len() > 1) {
+            if let Some(carrier) = self.carriers.iter().position(|it| *it == plan) {
+                vital.extend(plan.reads_claims().then_some(carrier));
+                continue;
+            }
+            match &*plan {
+                Plan::Union { .. } => {}
+                Plan::Fold { group, .. } if group.is_empty() => {}
+                Plan::LeftJoin { left, .. } => waiting.push(left.clone()),
+                _ => waiting.extend(plan.inputs().into_iter().cloned()),
+            }
+        }
+        vital
+    }
+
     /// The columns that the carriers depend on. Derivations rest on the dots of these alone.
     pub fn columns_read(&self, app: &App) -> ColumnsRead {
         let mut read = ColumnsRead::new();

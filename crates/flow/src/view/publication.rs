@@ -109,7 +109,7 @@ impl Publication {
         };
         let masks = Mask::all_of(app, relation, &cut);
         let (slices, plans) =
-            app.is_sliced(relation).then(|| Slices::new(app, &cut, &masks)).unzip();
+            app.is_sliced(relation).then(|| Slices::new(app, relation, &cut, &masks)).unzip();
         let plans = plans.as_ref().unwrap_or(&cut.carriers);
         // One match is enough for `NOT EXISTS`, and a phone can write rows that make millions.
         let is_only_sought = |carrier: &Arc<Plan>| {

@@ -132,6 +132,29 @@ fn a_slice_has_only_the_leaders_of_its_own_group() {
     assert_eq!(Vec::from_iter(keys.iter().map(|(_, key)| key[1].as_int().unwrap())), [96, 98]);
 }
 
+/// A file that is in force may have such a view, though its grant does not say `WITH UNMATCHED ROWS`.
+#[test]
+fn no_side_of_a_product_is_sent_beside_an_empty_slice() {
+    let app = with_view(
+        "SELECT p.id, price FROM products p JOIN prices ON shop = auth.uid() WHERE owner = auth.jwt()->>'team'",
+    );
+    let [prices, products, view] = ["prices", "products", "v"].map(|it| app.find(it).unwrap());
+    let edits = [
+        (products, Row::new([7.into(), 1.into(), "red".into()])),
+        (prices, Row::new(["alice".into(), 1.into(), 5.into()])),
+    ];
+    let edits = edits.map(|(table, row)| Edit::Insert { table, row });
+    let mut replica = Replica::inputs_only(app);
+    replica.merge(&replica.prepare(&mut Author::new(1), &edits).unwrap());
+    replica.publish_slices(view);
+    for (subject, team, sent) in [("alice", "red", 2), ("mallory", "red", 0), ("alice", "blue", 0)]
+    {
+        let members =
+            replica.slices(view).unwrap().members(&Claims::new(subject).with("team", team));
+        assert_eq!(members.len(), sent, "{subject} of {team}");
+    }
+}
+
 /// A game that cannot read a `LIMIT` keeps its own definition, and an old one asks for a maximum as it always has.
 #[test]
 fn a_limit_has_an_edition_of_its_own_and_a_maximum_keeps_that_of_any_fold() {

@@ -92,7 +92,16 @@ impl Replica {
         };
         let masks = Mask::all_of(app, relation, &cut);
         let mut carriers = vec![BTreeSet::new(); cut.carriers.len()];
-        for Wanted { carrier, rows } in wanted {
+        // As in a download, no side of a product is given beside one that is empty.
+        let vital = cut.vital_slices(app, relation);
+        let slices = self.slices(relation).filter(|_| !vital.is_empty());
+        let is_empty_here = slices.is_some_and(|it| it.members(claims).is_empty());
+        let all = Selection { columns: Vec::new(), keys: [Key::new([])].into() };
+        let mut is_barred = false;
+        for vital in vital.into_iter().filter(|_| is_empty_here) {
+            is_barred |= search.derive(&cut.carriers[vital], &all)?.is_empty();
+        }
+        for Wanted { carrier, rows } in wanted.iter().filter(|_| !is_barred) {
             let plan = cut.carriers.get(*carrier).filter(|it| rows.fits(it.width(app)))?;
             // The holder has only stand-ins for hidden values, and must not be able to guess at them.
             let mask = &masks[*carrier];
