@@ -49,7 +49,8 @@ impl Claims {
         Self { role: role.into(), ..self.clone() }
     }
 
-    pub(crate) fn role(&self) -> &str {
+    /// The role in which they are read, if one has been given.
+    pub fn role(&self) -> &str {
         &self.role
     }
 

@@ -19,6 +19,13 @@ pub(in crate::download::subscriptions) struct Edits<'a> {
     pub lacking: &'a DotSet,
 }
 
+impl Verified {
+    /// The rows that the edge has, and the device does not.
+    pub fn new_rows(&self) -> Vec<&Derivation> {
+        self.arrivals.iter().map(|(_, member)| &member.derivation).collect()
+    }
+}
+
 impl Slice {
     /// The held derivations, each with its carrier, that the edge of `download` has certainly removed.
     pub fn removed_by<'a>(
