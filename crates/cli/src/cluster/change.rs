@@ -152,9 +152,15 @@ impl Change {
         self.say(
             "No edge runs on what was last restored, so cluster.toml no longer names that restore.",
         );
+        let discarded = self.charter.restoration;
         self.charter = Charter::join_all(answers.iter().map(|(_, it)| &it.charter));
         self.folder.go_back_to(&self.charter)?;
         *self.profile() = self.folder.administrator()?;
+        // A device that has met that restore takes these edges for ones that it has undone, unless they name it.
+        let mut restores = self.charter.restores.clone();
+        restores.discard(discarded);
+        let restoration = self.charter.restoration;
+        self.offer(&Charter { restoration, restores, ..Charter::default() }, earlier)?;
         Ok(())
     }
 

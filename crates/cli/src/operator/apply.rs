@@ -21,6 +21,7 @@ use driftwood_edge::cluster::ClusterFolder;
 use driftwood_lattice::Lattice;
 use driftwood_protocol::{Charter, Proposal, Version, VersionId, Versions};
 use indicatif::{ProgressBar, ProgressStyle};
+use rayon::prelude::*;
 use serde_json::json;
 
 use super::{connection::Access, status::survey};
@@ -69,7 +70,7 @@ struct Spread {
 
 pub fn run(options: &Options) -> Result<()> {
     let (app, profile) = (Arc::new(check::load(&options.app)?), options.access.administrator()?);
-    let Gathered { versions, seat, reach } = gather(&profile)?;
+    let Gathered { versions, seat, reach, answering } = gather(&profile)?;
     let base = base(&versions, options.after.as_deref())?;
     let proposal = versions.propose(app.clone(), &base);
     let mut proposal =
@@ -94,6 +95,9 @@ pub fn run(options: &Options) -> Result<()> {
     });
     let plan = [vec![describe(&proposal, base.id(), is_new)], check::warnings(&app, changes)];
     let plan = plan.concat().join("\n\n");
+    if is_new {
+        check_all_can_read(&reach, &answering, &proposal)?;
+    }
     let query = AmendQuery { force: options.force, dry_run: options.dry_run };
     if options.dry_run {
         match hand_over(&reach, seat, &proposal, query) {
@@ -150,7 +154,7 @@ pub struct Started {
 pub fn at_start(folder: &ClusterFolder, app: &Arc<App>, file: &Path) -> Result<Started> {
     let profile =
         folder.administrator().or_else(|_| Profile::load(&folder.operator_profile_path()))?;
-    let Gathered { versions, seat, reach } = gather(&profile)?;
+    let Gathered { versions, seat, reach, .. } = gather(&profile)?;
     let base = base(&versions, None)?;
     if !folder.is_edit(app, &versions) {
         return Ok(Started { version: base, plan: None });
@@ -171,6 +175,23 @@ pub fn at_start(folder: &ClusterFolder, app: &Arc<App>, file: &Path) -> Result<S
     ensure!(lacking.is_empty(), "the edited file has not reached the edges {lacking:?}; try again");
     let version = Version { number: proposal.version.number, app: app.clone() };
     Ok(Started { version, plan: Some(describe(&proposal, base.id(), true)) })
+}
+
+/// An edge of an earlier release may be unable to compile the file, and would then be cut off. A new table
+/// cannot be taken back, so each edge is asked first.
+fn check_all_can_read(profile: &Profile, seats: &[usize], proposal: &Proposal) -> Result<()> {
+    let charter = Charter { versions: proposal.versions.clone(), ..Charter::default() };
+    let refusal = |&seat: &usize| {
+        let trial = AmendQuery { force: true, dry_run: true };
+        let tried =
+            Client::only_at(profile, seat).and_then(|mut it| it.amend_with(&charter, trial));
+        let error = tried.err()?;
+        matches!(error, Error::Refused { code: ErrorCode::Invalid, .. }).then_some((seat, error))
+    };
+    let Some((seat, error)) = seats.par_iter().find_map_first(refusal) else { return Ok(()) };
+    bail!(
+        "edge {seat} cannot read this file, so nothing was applied; upgrade every edge first: {error}"
+    )
 }
 
 fn hand_over(
@@ -198,6 +219,8 @@ struct Gathered {
     /// An edge that answers, and a profile that has it.
     seat: usize,
     reach: Profile,
+    /// All that answer.
+    answering: Vec<usize>,
 }
 
 /// Edges that say the same have the same.
@@ -205,6 +228,7 @@ fn gather(given: &Profile) -> Result<Gathered> {
     let surveyed = survey::look(given, &ProgressBar::hidden())?;
     let (edges, profile) = (surveyed.cluster.edges.into_iter(), &surveyed.profile);
     let mut answering = Vec::from_iter(edges.filter_map(|it| Some((it.edge.into(), it.status?))));
+    let all = Vec::from_iter(answering.iter().map(|&(seat, _)| seat));
     // One that is catching up may know only the file that it was started with.
     if answering.iter().any(|(_, status)| status.caught_up) {
         answering.retain(|(_, status)| status.caught_up);
@@ -224,7 +248,7 @@ fn gather(given: &Profile) -> Result<Gathered> {
         ensure!(versions.admits(&more), "edges {first} and {seat} run unrelated SQL files");
         versions.merge(&more);
     }
-    Ok(Gathered { versions, seat: first, reach: surveyed.profile })
+    Ok(Gathered { versions, seat: first, reach: surveyed.profile, answering: all })
 }
 
 /// The number in a version's name, such as `2-9f04c1aa`.

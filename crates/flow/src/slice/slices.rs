@@ -33,6 +33,8 @@ pub struct Slices {
     carriers: Vec<Carrier>,
     /// See [`Cut::vital_slices`].
     vital: Vec<usize>,
+    /// The roles that are sent nothing while one of those is empty. When it fills, their devices fetch the slice anew.
+    barred_roles: Vec<String>,
     /// Each comes after those inside it.
     subqueries: Vec<Memberships>,
     /// For each condition under which a tally is scanned, the keys that have been written.
@@ -116,6 +118,7 @@ impl Slices {
         let mut slices = Self {
             carriers: Vec::new(),
             vital: cut.vital_slices(app, view),
+            barred_roles: app.silently_given(view),
             subqueries: Vec::new(),
             scanned: Vec::new(),
             lookups: cut.lookups.clone(),
@@ -145,7 +148,7 @@ impl Slices {
         (slices, inputs)
     }
 
-    /// The members of the slice of `claims`, by id, each once. There are none if one side of a product has none.
+    /// The members of the slice of `claims`, by id, each once.
     ///
     /// It costs the memberships of these claims, and the rows that their equalities and lists select.
     pub fn members(&self, claims: &Claims) -> Vec<Member> {
@@ -160,7 +163,7 @@ impl Slices {
             index.search(&reader, |found| {
                 members.push(Member { id: *found.item, membership: found.chain });
             });
-            if members.len() == before && self.vital.contains(&place) {
+            if members.len() == before && self.vital_for(claims).contains(&place) {
                 return Vec::new();
             }
         }
@@ -171,6 +174,11 @@ impl Slices {
             next == kept || count > Member::MEMBERSHIPS_MAX
         });
         members
+    }
+
+    /// The carriers without whose rows the holder of `claims` is sent no others.
+    pub(crate) fn vital_for(&self, claims: &Claims) -> &[usize] {
+        if self.barred_roles.iter().any(|it| it == claims.role()) { &self.vital } else { &[] }
     }
 
     /// Pairs of presence dots of one key of a table: the second hides whatever would rest on the first.

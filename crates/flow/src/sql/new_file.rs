@@ -164,6 +164,14 @@ impl App {
             && !self.relations().any(|(id, _)| shows_it(id))
     }
 
+    /// The roles whose grant of `view` gives away rows without saying so. Only an earlier release took such a grant.
+    pub(crate) fn silently_given(&self, view: RelationId) -> Vec<String> {
+        let grants =
+            self.grants().iter().filter(|it| it.relation == view && it.right == Right::Read);
+        let silent = grants.filter(|it| self.check_unmatched(it, None).is_err());
+        silent.map(|it| it.role.clone()).collect()
+    }
+
     /// A grant that gives away rows outside its view must say so, unless it gave them before.
     fn check_unmatched(&self, grant: &Grant, old: Option<&Self>) -> Result<(), SqlError> {
         let (role, view) = (&grant.role, grant.relation);

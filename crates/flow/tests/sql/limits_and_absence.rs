@@ -149,8 +149,10 @@ fn no_side_of_a_product_is_sent_beside_an_empty_slice() {
     replica.publish_slices(view);
     for (subject, team, sent) in [("alice", "red", 2), ("mallory", "red", 0), ("alice", "blue", 0)]
     {
-        let members =
-            replica.slices(view).unwrap().members(&Claims::new(subject).with("team", team));
+        let members = replica
+            .slices(view)
+            .unwrap()
+            .members(&Claims::new(subject).with("team", team).in_role("phone"));
         assert_eq!(members.len(), sent, "{subject} of {team}");
     }
 }

@@ -58,6 +58,12 @@ impl Restores {
         self.undone.extend(&self.met);
     }
 
+    /// Takes an operator's word that the folders of a later `restoration` have been thrown away.
+    pub fn discard(&mut self, restoration: u64) {
+        self.is_finished = !self.is_unfinished();
+        self.undone.insert(restoration);
+    }
+
     /// What other edges and devices are told of `undone`.
     pub fn named(&self) -> Vec<u64> {
         self.undone.iter().rev().copied().filter(|&it| it > 0).take(NAMED_MAX).collect()

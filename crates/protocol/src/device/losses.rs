@@ -89,6 +89,8 @@ impl Device {
             own != theirs
                 && undoes(own, &undone_restorations(disk), theirs)
                 && !undoes(theirs, &reply.undone_restorations, own)
+                // Even the cluster as it was founded outlives a restore that was thrown away.
+                && !reply.undone_restorations.contains(&own)
         })
     }
 

@@ -9,7 +9,7 @@ use driftwood_lattice::{
 
 use super::{Excerpt, Preview, Previewed, Selection, Wanted, deciding_columns, excerpt::ids, pick};
 use crate::{
-    App, Claims, Derivation, Expr, Key, Plan, RelationId, Replica, Row, Value, ViewState,
+    App, Claims, Derivation, Expr, Key, Plan, RelationId, Replica, Row, Slices, Value, ViewState,
     graph::{Batch, Sign, Tuple},
     inputs::tallies::{Rise, Tallies},
     view::{
@@ -93,12 +93,13 @@ impl Replica {
         let masks = Mask::all_of(app, relation, &cut);
         let mut carriers = vec![BTreeSet::new(); cut.carriers.len()];
         // As in a download, no side of a product is given beside one that is empty.
-        let vital = cut.vital_slices(app, relation);
-        let slices = self.slices(relation).filter(|_| !vital.is_empty());
-        let is_empty_here = slices.is_some_and(|it| it.members(claims).is_empty());
+        let is_empty =
+            |it: &&Slices| !it.vital_for(claims).is_empty() && it.members(claims).is_empty();
+        let vital =
+            self.slices(relation).filter(is_empty).map_or(&[][..], |it| it.vital_for(claims));
         let all = Selection { columns: Vec::new(), keys: [Key::new([])].into() };
         let mut is_barred = false;
-        for vital in vital.into_iter().filter(|_| is_empty_here) {
+        for &vital in vital {
             is_barred |= search.derive(&cut.carriers[vital], &all)?.is_empty();
         }
         for Wanted { carrier, rows } in wanted.iter().filter(|_| !is_barred) {
