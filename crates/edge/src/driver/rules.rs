@@ -22,6 +22,8 @@ pub(super) struct RulesFile {
     /// What the file holds, or will once it can be written.
     pub rules: Option<Charter>,
     is_unwritten: bool,
+    /// The SQL files that it does hold.
+    written_versions: Versions,
     /// The last charter that `rules` was brought up to date with.
     matched: Arc<Charter>,
     was_assumed: bool,
@@ -36,9 +38,11 @@ impl RulesFile {
             tracing::warn!(%error, file = %path.display(), "cannot read the copy of the rules");
         }
         keep_reserve(&path);
+        let rules: Option<Charter> = read.ok();
         Self {
             path,
-            rules: read.ok(),
+            written_versions: rules.as_ref().map(|it| it.versions.clone()).unwrap_or_default(),
+            rules,
             is_unwritten: false,
             matched: Arc::default(),
             was_assumed: false,
@@ -68,9 +72,15 @@ impl RulesFile {
             }
         }
         if self.is_unwritten && self.retry_at <= now {
-            match self.write() {
-                Ok(()) => self.is_unwritten = false,
+            let rules = self.rules.clone().unwrap_or_default();
+            match self.write(&rules) {
+                Ok(()) => (self.is_unwritten, self.written_versions) = (false, rules.versions),
                 Err(error) => {
+                    // A long SQL file that does not fit must not keep a revocation out.
+                    if rules.versions != self.written_versions {
+                        let versions = self.written_versions.clone();
+                        _ = self.write(&Charter { versions, ..rules });
+                    }
                     tracing::warn!(%error, "cannot keep a copy of the rules beside the witness");
                     self.retry_at = now + RETRY_MS;
                 }
@@ -78,8 +88,8 @@ impl RulesFile {
         }
     }
 
-    fn write(&self) -> io::Result<()> {
-        let text = serde_json::to_string(&self.rules)?;
+    fn write(&self, rules: &Charter) -> io::Result<()> {
+        let text = serde_json::to_string(rules)?;
         let _ = fs::remove_file(reserve_path(&self.path));
         let written = write_secret(&self.path, &text);
         keep_reserve(&self.path);

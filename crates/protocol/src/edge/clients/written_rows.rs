@@ -15,6 +15,8 @@ use crate::{
 pub(super) struct WrittenRows {
     inserter: u32,
     rows: BTreeMap<(RelationId, Key), Written>,
+    /// The least that those take as they are stored.
+    bytes: usize,
     /// For each date, how many of the writes that are in no batch expire on it.
     pub expiries: BTreeMap<Date, u64>,
 }
@@ -24,11 +26,13 @@ struct Written {
     own: RowState<Value>,
     /// The same, with what the edge had.
     all: RowState<Value>,
+    /// The least that `all` takes as it is stored.
+    bytes: usize,
 }
 
 impl WrittenRows {
     pub fn new(inserter: u32) -> Self {
-        Self { inserter, rows: BTreeMap::new(), expiries: BTreeMap::new() }
+        Self { inserter, rows: BTreeMap::new(), bytes: 0, expiries: BTreeMap::new() }
     }
 
     /// Carries out an edit by this edge's clock. Returns its update, if it `needs_batch` and changes anything.
@@ -46,12 +50,19 @@ impl WrittenRows {
         let row = self.rows.entry((id, key)).or_insert_with_key(|(_, key)| Written {
             own: RowState::default(),
             all: latest.catalog().row_state(id, key),
+            bytes: 0,
         });
         let write = RowWrite::of_edit(table, edit, &row.all, is_closed, clock_ms, self.inserter);
         let write = write.map_err(invalid)?;
         for state in write.iter().map(|it| &it.state) {
             row.own.merge(state);
             row.all.absorb([state]);
+        }
+        // A few bytes of a request can name a large row, so its limit is tested as the rows are read.
+        self.bytes -= std::mem::replace(&mut row.bytes, least_stored_bytes(&row.all));
+        self.bytes += row.bytes;
+        if self.bytes > Stamp::PLAIN_EDIT_BYTES_MAX {
+            return Err(Refusal::RowsTooLarge(Stamp::PLAIN_EDIT_BYTES_MAX >> 20));
         }
         let update = write.filter(|_| needs_batch).map(|it| Update::of_row(&it));
         if let Some(date) = expiry.filter(|_| update.is_none()) {
@@ -66,7 +77,7 @@ impl WrittenRows {
     /// the other writes that its row had.
     pub fn versions(&self, commit: Commit, state: &State) -> [Vec<Edit>; 2] {
         let mut edits = [Vec::new(), Vec::new()];
-        for (&(table, ref key), Written { own, all }) in &self.rows {
+        for (&(table, ref key), Written { own, all, .. }) in &self.rows {
             if !own.is_unwritten() && !state.edits.latest.has_closed(table, key) {
                 let is_beside = commit == Commit::PerhapsLater && own.is_update();
                 let state = if is_beside { own } else { all }.clone();
@@ -76,6 +87,13 @@ impl WrittenRows {
         }
         edits
     }
+}
+
+/// Each value has its column's id, its age and its type, beside any text.
+fn least_stored_bytes(row: &RowState<Value>) -> usize {
+    let length =
+        |it: &Value| it.as_text().map(str::as_bytes).or(it.as_bytes()).map_or(0, <[u8]>::len);
+    row.values().map(|(_, value)| 6 + length(value)).sum()
 }
 
 impl Edge {

@@ -56,6 +56,8 @@ struct Member {
 struct Device<'a> {
     frontier: Frontier<'a>,
     moment: Option<Moment>,
+    /// When it last synced, if that was with this run.
+    tick: Option<u64>,
 }
 
 impl SliceFeed {
@@ -86,7 +88,7 @@ impl SliceFeed {
         let mut writer = Writer::default();
         let answers = self.answer_wanted(&mut writer, request, &members, budget_bytes);
         let frontier = Frontier::new(known, asked.seen, self.codebook.actors());
-        let device = Device { frontier, moment };
+        let device = Device { frontier, moment, tick };
         let (unsent, sent) = self.divide(&members.all, &device);
         let mut records = Vec::new();
         if is_same_edition {
@@ -266,7 +268,9 @@ impl Members {
 impl Device<'_> {
     #[inline]
     fn has_row(&self, row: &Row) -> bool {
-        self.is_later(row) || row.dots.iter().all(|&dot| self.frontier.contains(dot))
+        // Under `NOT EXISTS`, a row's next match takes the place of one that has gone, and has no new dot.
+        let is_new = self.tick.is_some_and(|tick| row.tick > tick);
+        self.is_later(row) || !is_new && row.dots.iter().all(|&dot| self.frontier.contains(dot))
     }
 
     /// Whether it certainly synced after the row was born.
