@@ -14,9 +14,10 @@
 | `one-query-with-like-holds-every-query-for-a-minute` | Text that was built inside an expression was free, and `LIKE` was one pass. | Each part that builds or matches text is priced. |
 | `waiting-thresholds-rebuild-their-slices-at-each-commit` | Only a stream kept a slice open. | A waiter holds its slice, within the bound on watched ones. |
 | `one-phones-rows-under-not-exists-stall-an-edge` | `NOT EXISTS` was a left join, and its right side was narrowed by another join. Each built every pair. | A semi-join keeps each row's least partner. An anti-join alone took the stall from 6 s to 3.7 s, since the edge also publishes the narrowed side. |
+| `small-update-of-many-large-rows-exhausts-memory` | The edit was built before its size was tested. | The limit is tested as each row is read. |
 | `why-prints-a-phones-escape-codes` | Only tables were cleaned. | All that the command prints is. |
 
-**Tests.** Those cases, and `a_query_that_would_take_too_much_is_refused`.
+**Tests.** Those cases, and `a_query_that_would_take_too_much_is_refused`. `some-request-harms-an-edge-or-passes-its-rights` plays every route and every part of a sync. It found nothing new, and most of its syncs are refused as malformed.
 
 **Rejected.** To refuse a batch that names a row twice: one that is on a disk must be worked through anyway, and a bound on unpacked bytes needs no SQL file.
 To bound a column's name at 63 bytes: 1,600 such names over 600 rows cost as much, and queries with longer ones worked. A deadline for queries: one replica would refuse what another answers.

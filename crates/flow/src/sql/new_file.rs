@@ -37,15 +37,9 @@ impl App {
         reads.try_for_each(|it| self.check_unmatched(it, old).and(self.check_exposed(it, old)))
     }
 
-    /// A device keeps its rows of an edition, and their stand-ins are good only for the expressions of their time.
+    /// A device of `cd8b256e` keeps its rows of an edition, whatever their stand-ins were good for.
     fn check_masks_are_kept(&self, old: &Self) -> Result<(), SqlError> {
-        let masks = |app, view| Mask::all_of(app, view, &Cut::of(app, view));
-        let is_stale = |&(view, _): &(RelationId, _)| {
-            let is_changed = |(was, is): (&Mask, Mask)| !was.is_empty() && !was.hides_as(&is);
-            old.has_edition(self.edition(view))
-                && !self.is_sliced(view)
-                && masks(old, view).iter().zip(masks(self, view)).any(is_changed)
-        };
+        let is_stale = |&(view, _): &(RelationId, _)| self.needs_values_hidden_by(old, view);
         let Some((_, view)) = self.relations().find(is_stale) else { return Ok(()) };
         let message = format!(
             "`{}` would need values that it has hidden from devices, which would not fetch them",
