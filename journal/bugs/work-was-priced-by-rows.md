@@ -6,7 +6,7 @@
 |---|---|---|
 | `one-upload-kills-every-keeper-again-after-each-restart`, `saved-batch-of-a-repeated-row-stops-upgraded-edges` | One bit names a row write of 96 KB, and a keeper decoded a copy for each bit. | A cell is decoded once. A client's batch may come to 64 MB when unpacked, which bounds all other work for each update. |
 | `one-check-of-a-repeated-row-freezes-an-edge` | The same in a check, before any right was tested. | Rights are tested on the key. Claims of one key are joined, and decoded once. |
-| `one-token-takes-every-place-for-streams` | A request's place was given back with the reply's headers. | A stream keeps it. |
+| `one-token-takes-every-place-for-streams` | A request's place was given back with the reply's headers. | A ninth stream ends the subject's oldest. At first a stream kept its request's place, and an independent check found that eight dead ones then shut out their subject's syncs (`dead-streams-shut-their-subject-out`). |
 | `long-column-name-in-a-query-exhausts-memory` | Each row repeats the names, and only values counted. | Names count. |
 | `query-of-a-wide-product-exhausts-memory`, `streams-of-a-device-table-each-copy-it` | Rows of products and of device tables were built on the core's thread, and priced as pointers. | A `Snapshot` holds only pointers. Rows are built as it is read, from the request's `Budget`. |
 | `why-copies-a-device-row-for-each-path` | `why` counted 16 bytes a value. | It has the same `Budget`, and the same prices for expressions. |

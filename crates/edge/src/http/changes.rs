@@ -26,13 +26,15 @@ use axum::{
 };
 use driftwood_flow::{self as flow, App, Key, RelationId, Row, Snapshot};
 use driftwood_protocol::{Caller, ReadToken, Refusal};
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::{Service, Shared, auth, body, reply, single_flight::SingleFlight};
+use super::{
+    Service, Shared, auth, body, reply, single_flight::SingleFlight, stream_places::StreamPlaces,
+};
 use crate::{
     api::{Change, ErrorBody, ErrorCode, row_to_json, split_event_id},
-    budget::{Budget, Charges, Share},
+    budget::{Budget, Share},
     driver::{Committed, Cursor, Feed, Step, weight_bytes},
     failure::Failure,
     readers::SMALL_REPLY_BYTES,
@@ -96,7 +98,10 @@ type Events = Box<dyn Iterator<Item = Event> + Send>;
 
 /// What streams are waiting for, by cursor and role. A cursor names its relation and its slice.
 #[derive(Default)]
-pub(crate) struct Streams(SingleFlight<(Cursor, String), Option<Arc<SharedEvents>>>);
+pub(crate) struct Streams {
+    waits: SingleFlight<(Cursor, String), Option<Arc<SharedEvents>>>,
+    places: StreamPlaces,
+}
 
 /// A few steps, encoded once for all who waited for them.
 struct SharedEvents {
@@ -142,6 +147,8 @@ pub(super) async fn changes(
         look(committed, &looked_at, cursor, &buffers)?.ok_or_else(Failure::overloaded)
     });
     let first = first.await?;
+    let counted = (!service.is_caller_trusted()).then(|| subject.caller.subject());
+    let eviction = service.streams.places.take(counted).shared();
     let rest = stream::unfold(
         (Arc::clone(&service), subject, Some(first.cursor)),
         move |(service, subject, cursor)| async move {
@@ -155,17 +162,15 @@ pub(super) async fn changes(
     let events = stream::once(ready(events(&service, relation, Ok(first))))
         .chain(rest)
         .flat_map(stream::iter)
+        .take_until(eviction.clone())
+        .chain(stream::once(async move { eviction.now_or_never() }).filter_map(|failure| {
+            ready(failure.map(|it| event("error", &ErrorBody { error: it.detail })))
+        }))
         .take_until(stopping)
         .take_until(refusal);
     // Or nginx would hold events back until its buffer is full.
     let unbuffered = [("x-accel-buffering", "no")];
-    // A stream keeps its request's place among those of its subject until it ends.
-    let charges = Charges::current();
-    let events = events.map(move |event| {
-        let _kept = &charges;
-        Ok::<_, Infallible>(event)
-    });
-    let events = Sse::new(events).keep_alive(KeepAlive::new());
+    let events = Sse::new(events.map(Ok::<_, Infallible>)).keep_alive(KeepAlive::new());
     Ok((unbuffered, events.into_response().map(reply::paced)))
 }
 
@@ -195,7 +200,7 @@ async fn wait_with_others(
     cursor: Cursor,
 ) -> Result<Option<Arc<SharedEvents>>, Failure> {
     let mut is_first = false;
-    let shared = service.streams.0.join((cursor, subject.caller.role.clone()), || {
+    let shared = service.streams.waits.join((cursor, subject.caller.role.clone()), || {
         is_first = true;
         wait_for_steps(service.clone(), subject.clone(), cursor)
     });

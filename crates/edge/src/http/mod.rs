@@ -27,6 +27,7 @@ mod retry_slots;
 mod sealing;
 mod search;
 mod single_flight;
+mod stream_places;
 mod survey;
 mod threshold;
 mod uploads;
