@@ -33,3 +33,5 @@ A device now fetches a view again whenever the file that it follows needs values
 | Put the mask in the edition | They would get no rows of any masked view, and nothing would tell them why. |
 | Mask only slices, which checksums verify | Every file in force that masks a servers' table would leak again, in plain use. |
 | Keep the masks of all earlier files in the charter, and refuse a file that meets one | It changes a stored record. This is the fix to try next. |
+
+The refusal in `apply` stays for those applications, though it keeps a file that adds a mask from being undone (`file-that-adds-a-mask-cannot-be-undone`). Without it, one `apply` would give them a wrong answer.
