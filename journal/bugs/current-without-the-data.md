@@ -13,12 +13,12 @@ Each row but the last four has a script in `sim/src/scripts/watermarks.rs`.
 | `keeper-without-its-mates-keeps-counts-from-current-edges` | Ten edges, for as long as two links were down | The mates excused it, and its batches stayed with it | Carriers and stand-ins take them to the mates |
 | The same, at the keeper itself | It lacked its mates' adds | It excused them, though linked edges heard them | It is not current, and its watchers seek another contact |
 | `late-edge-passes-for-silent-while-the-cluster-heals` | Pages lacked edits of 7 s | Hellos from an earlier era did not end a silence | They do, unless one edge has refused the other's charter |
-| `edges-are-current-without-a-returning-edges-backlog` | Pages lacked a linked edge's edits for 18 s | An edge that was away was no source | It is one, from its first hello until it is silent |
+| `edges-are-current-without-a-returning-edges-backlog`, `edges-are-current-without-a-ledgerless-edges-backlog` | Pages lacked a linked edge's edits for 23 s | An edge that keeps no ledger was a source only for its hosts, and not if it was away | It is one for each linked edge, from its first hello until it is silent |
 | `slow-keeper-holds-up-caps-at-healthy-edges` | A cap took over 30 s | Other contacts were sought only for a silent one | [Stragglers](../stragglers.md), and now any contact that lacks writes: 0.8 s |
 | `retries-keep-a-large-cluster-from-being-current` | No page of 150 edges was current 50 s after a fault | Phones asked other edges that were as stale | A small ration while the neighbours are stale: 13 retries in 20 s, from 336 |
 | Seed 7059 of `--slow-edges --changes` | A retired edge was current | Only the shell knew that it must not be | The core does. No client saw it. |
 
-**Two judges were wrong.** One wanted a full edge to know that it was behind a mate whose messages waited 7 s in a queue (seed 9989). The other did not let an edge catch up without a mate that it had left out, and that took 8 s for a turn (9991).
+**Three judges were wrong.** One wanted a full edge to know that it was behind a mate whose messages waited 7 s in a queue (seed 9989). Another did not let an edge catch up without a mate that it had left out, and that took 8 s for a turn (9991). The third owed the edits of a new mate whose first message was still in a queue (30417). Each now allows only for the delay that there was.
 
 **Two cases depended on the machine.** The slow keeper's cap rested on one write, which could overtake the backlog. It now rests on all 400.
-The retries showed only where 150 edges nearly filled three cores. That case now counts them among three edges. Both fail on `cd8b256e`.
+The retries showed only where 150 edges nearly filled three cores. `phones-retry-at-edges-that-are-all-stale` stands beside that case, and counts them among three edges. It and the slow keeper's fail on `cd8b256e`.
