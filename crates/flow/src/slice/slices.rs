@@ -31,6 +31,10 @@ use crate::{
 /// Finds the slices of one view. See [`Replica::publish_slices`](crate::Replica::publish_slices).
 pub struct Slices {
     carriers: Vec<Carrier>,
+    /// See [`Cut::vital_slices`].
+    vital: Vec<usize>,
+    /// The roles that are sent nothing while one of those is empty. When it fills, their devices fetch the slice anew.
+    barred_roles: Vec<String>,
     /// Each comes after those inside it.
     subqueries: Vec<Memberships>,
     /// For each condition under which a tally is scanned, the keys that have been written.
@@ -105,9 +109,16 @@ impl Member {
 impl Slices {
     /// An empty index, and the plans whose derivations it must be [fed](Self::apply). The first of
     /// those are the carriers', in their order.
-    pub(crate) fn new(app: &App, cut: &Cut, masks: &[Mask]) -> (Self, Vec<Arc<Plan>>) {
+    pub(crate) fn new(
+        app: &App,
+        view: RelationId,
+        cut: &Cut,
+        masks: &[Mask],
+    ) -> (Self, Vec<Arc<Plan>>) {
         let mut slices = Self {
             carriers: Vec::new(),
+            vital: cut.vital_slices(app, view),
+            barred_roles: app.silently_given(view),
             subqueries: Vec::new(),
             scanned: Vec::new(),
             lookups: cut.lookups.clone(),
@@ -147,10 +158,14 @@ impl Slices {
             reader.answers.push((&subquery.query, answer));
         }
         let mut members = Vec::new();
-        for Carrier { index, .. } in &self.carriers {
+        for (place, Carrier { index, .. }) in self.carriers.iter().enumerate() {
+            let before = members.len();
             index.search(&reader, |found| {
                 members.push(Member { id: *found.item, membership: found.chain });
             });
+            if members.len() == before && self.vital_for(claims).contains(&place) {
+                return Vec::new();
+            }
         }
         members.sort_unstable();
         let mut count = 1;
@@ -159,6 +174,11 @@ impl Slices {
             next == kept || count > Member::MEMBERSHIPS_MAX
         });
         members
+    }
+
+    /// The carriers without whose rows the holder of `claims` is sent no others.
+    pub(crate) fn vital_for(&self, claims: &Claims) -> &[usize] {
+        if self.barred_roles.iter().any(|it| it == claims.role()) { &self.vital } else { &[] }
     }
 
     /// Pairs of presence dots of one key of a table: the second hides whatever would rest on the first.

@@ -37,15 +37,9 @@ impl App {
         reads.try_for_each(|it| self.check_unmatched(it, old).and(self.check_exposed(it, old)))
     }
 
-    /// A device keeps its rows of an edition, and their stand-ins are good only for the expressions of their time.
+    /// A device of `cd8b256e` keeps its rows of an edition, whatever their stand-ins were good for.
     fn check_masks_are_kept(&self, old: &Self) -> Result<(), SqlError> {
-        let masks = |app, view| Mask::all_of(app, view, &Cut::of(app, view));
-        let is_stale = |&(view, _): &(RelationId, _)| {
-            let is_changed = |(was, is): (&Mask, Mask)| !was.is_empty() && !was.hides_as(&is);
-            old.has_edition(self.edition(view))
-                && !self.is_sliced(view)
-                && masks(old, view).iter().zip(masks(self, view)).any(is_changed)
-        };
+        let is_stale = |&(view, _): &(RelationId, _)| self.needs_values_hidden_by(old, view);
         let Some((_, view)) = self.relations().find(is_stale) else { return Ok(()) };
         let message = format!(
             "`{}` would need values that it has hidden from devices, which would not fetch them",
@@ -162,6 +156,14 @@ impl App {
         self.get(set).is_some_and(|it| it.tally_kind() == Some(TallyKind::Set) && !it.is_local())
             && self.may_write(role, set).is_some()
             && !self.relations().any(|(id, _)| shows_it(id))
+    }
+
+    /// The roles whose grant of `view` gives away rows without saying so. Only an earlier release took such a grant.
+    pub(crate) fn silently_given(&self, view: RelationId) -> Vec<String> {
+        let grants =
+            self.grants().iter().filter(|it| it.relation == view && it.right == Right::Read);
+        let silent = grants.filter(|it| self.check_unmatched(it, None).is_err());
+        silent.map(|it| it.role.clone()).collect()
     }
 
     /// A grant that gives away rows outside its view must say so, unless it gave them before.

@@ -9,7 +9,7 @@ use driftwood_lattice::{
 
 use super::{Excerpt, Preview, Previewed, Selection, Wanted, deciding_columns, excerpt::ids, pick};
 use crate::{
-    App, Claims, Derivation, Expr, Key, Plan, RelationId, Replica, Row, Value, ViewState,
+    App, Claims, Derivation, Expr, Key, Plan, RelationId, Replica, Row, Slices, Value, ViewState,
     graph::{Batch, Sign, Tuple},
     inputs::tallies::{Rise, Tallies},
     view::{
@@ -92,7 +92,17 @@ impl Replica {
         };
         let masks = Mask::all_of(app, relation, &cut);
         let mut carriers = vec![BTreeSet::new(); cut.carriers.len()];
-        for Wanted { carrier, rows } in wanted {
+        // As in a download, no side of a product is given beside one that is empty.
+        let is_empty =
+            |it: &&Slices| !it.vital_for(claims).is_empty() && it.members(claims).is_empty();
+        let vital =
+            self.slices(relation).filter(is_empty).map_or(&[][..], |it| it.vital_for(claims));
+        let all = Selection { columns: Vec::new(), keys: [Key::new([])].into() };
+        let mut is_barred = false;
+        for &vital in vital {
+            is_barred |= search.derive(&cut.carriers[vital], &all)?.is_empty();
+        }
+        for Wanted { carrier, rows } in wanted.iter().filter(|_| !is_barred) {
             let plan = cut.carriers.get(*carrier).filter(|it| rows.fits(it.width(app)))?;
             // The holder has only stand-ins for hidden values, and must not be able to guess at them.
             let mask = &masks[*carrier];
