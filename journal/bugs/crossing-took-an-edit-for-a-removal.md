@@ -12,6 +12,8 @@ Versions of a device table are a lattice, so the phone joins in those that delet
 
 **A wrong guess.** We first withdrew the deleted row's versions. The simulator then saw the key's state go back, which would have let a new insert lose to the tombstone.
 
+**A fault in the fix.** Only tables with policies took that path. In the others any replaced version was withdrawn, so edited rows vanished, and the case of a deleted row passed for the wrong reason. An independent check found it (`edited-rows-vanish-from-a-device-table-across-a-split`).
+
 **Tests.** `sources::crossing`, and the cases `edited-row-vanishes-from-a-phones-table-across-a-split`, `edit-across-a-large-split-unblocks-a-row` and `device-row-deleted-across-a-large-split-stays`.
 
 **Cost.** More removals wait until the sides meet: those in the frozen places, and an edit that takes a row out of a view which the phone derives from a table.

@@ -66,12 +66,15 @@ fn a_side_without_a_keeper_shows_each_call_that_has_no_add() {
     call(&mut ada, 2, &["sold"]);
     call(&mut ada, 3, &["orders", "paid"]);
     assert!(ada.sync(&mut cluster, 3).safe);
-    cluster.run(10_000);
-    for seat in 3..6 {
-        assert_eq!(at_edge(&cluster, seat), [vec![1, 3], vec![], vec![3]]);
+    // The second round is past the time for which an edge stays current on old evidence.
+    for _ in 0..2 {
+        cluster.run(5_000);
+        for seat in 3..6 {
+            assert_eq!(at_edge(&cluster, seat), [vec![1, 3], vec![], vec![3]]);
+        }
+        assert!(bo.sync(&mut cluster, 4).current);
+        assert_eq!(on_phone(&bo), [vec![1, 3], vec![], vec![3]]);
     }
-    assert!(bo.sync(&mut cluster, 4).current);
-    assert_eq!(on_phone(&bo), [vec![1, 3], vec![], vec![3]]);
 }
 
 #[test]

@@ -371,8 +371,11 @@ mod crossing {
 
     #[test]
     fn a_deleted_row_of_a_device_table_leaves_and_stays_away() {
-        let (mut cluster, mut phone) =
-            cross(&["forms"], vec![], vec![delete("forms", 2), insert("forms", &[3])]);
+        let (mut cluster, mut phone) = cross(
+            &["forms"],
+            vec![],
+            vec![delete("forms", 2), insert("forms", &[1]), insert("forms", &[3])],
+        );
         assert_eq!(ids(&phone, "forms"), [1]);
         phone.update(app());
         assert!(!phone.sync(&mut cluster, 0).current);

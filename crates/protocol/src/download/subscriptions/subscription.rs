@@ -18,7 +18,7 @@ mod sliced;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use driftwood_flow::{App, Claims, Holder, RelationId, ViewShape, ViewState};
+use driftwood_flow::{App, Claims, Derivation, Holder, RelationId, ViewShape, ViewState};
 use driftwood_lattice::{DotProbe, DotSet, Lattice};
 
 use self::asking::Asking;
@@ -442,6 +442,11 @@ impl Subscription {
         // The counts come first, since they decide whether a row with another cap is still listed.
         self.take_counts(disk, holder, std::mem::take(&mut removals.levels));
 
+        if app.table_fed_by(relation).is_some() {
+            let versions = removals.new_rows(|it| self.names.get(it));
+            self.take_deletes(disk, holder, edits, &Vec::from_iter(&versions));
+            return Ok(());
+        }
         let lacking = self.shown_frontier().difference(edits);
         let digests = removals.select(holder, app, relation, &lacking, |it| self.names.get(it));
         self.hide(disk, holder, edits, digests);
@@ -459,9 +464,27 @@ impl Subscription {
     ) {
         let likeness = holder.likeness(self.archive.relation(), &self.held);
         digests.retain(|&(carrier, _)| !likeness.is_frozen(carrier));
-        if !digests.is_empty() {
+        // A version of a device table's row gives way only to a later one, which is not taken here.
+        if !digests.is_empty() && self.held.table_fed_by(self.archive.relation()).is_none() {
             let digests = digests.into_iter().map(|(_, digest)| digest);
             self.change_withdrawn(disk, holder, edits, |it| it.digests.extend(digests));
+        }
+    }
+
+    /// A row of a device table is the join of its versions. So of the `versions` of an edge with other `edits`,
+    /// those that delete a row can be taken as they are.
+    fn take_deletes(
+        &mut self,
+        disk: &mut dyn Storage,
+        holder: &mut Holder,
+        edits: &DotSet,
+        versions: &[&Derivation],
+    ) {
+        let relation = self.archive.relation();
+        let deletes = holder.deleting_versions(relation, versions);
+        if !deletes.is_empty() && !holder.likeness(relation, &self.held).is_frozen(0) {
+            let deletes = deletes.into_iter().cloned();
+            self.change_withdrawn(disk, holder, edits, |it| it.deletes.extend(deletes));
         }
     }
 
@@ -511,10 +534,9 @@ impl Subscription {
         holder: &mut Holder,
     ) -> Result<(), DownloadError> {
         let (archive, relation) = (&self.archive, self.archive.relation());
-        if self.withdrawn.take().is_none() {
-            return Ok(());
-        }
+        let Some(withdrawn) = self.withdrawn.take() else { return Ok(()) };
         Withdrawn::erase(disk, relation);
+        holder.remove(relation, withdrawn.deletes.iter().map(|it| (0, it)));
         let keeps_state = archive.left_at.is_none();
         if keeps_state {
             let (carriers, shadows, bounds) = Default::default();

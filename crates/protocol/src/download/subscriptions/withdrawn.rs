@@ -143,6 +143,17 @@ impl Removals {
         })
     }
 
+    /// The derivations that the edge has sent, but for those with a large value that neither it nor `value_of` gives.
+    pub fn new_rows<'a>(&'a self, value_of: impl Fn(Dot) -> Option<&'a Value>) -> Vec<Derivation> {
+        let find = |name| self.values.get(&name).or(value_of(name)).cloned();
+        let build = |it: &Successor| {
+            let row = it.row.iter().map(|value| value.clone().map_or_else(find, Some));
+            let row = Row::new(row.collect::<Option<Vec<_>>>()?);
+            Some(Derivation { row, support: it.support.clone() })
+        };
+        self.successors.iter().filter_map(build).collect()
+    }
+
     /// The held derivations to withdraw, each with its carrier. The edge is `lacking` some of the edits that were shown, and
     /// `value_of` finds the large values that the device has.
     pub fn select<'a>(

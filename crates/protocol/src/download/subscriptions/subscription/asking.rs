@@ -247,9 +247,7 @@ impl Subscription {
             }
             preview = std::mem::take(previews);
         }
-        let mut gone = self.judge(holder, is_held).gone(&page.wanted, &preview);
-        // A version of a row gives way only to a later one, which a preview does not bring.
-        gone.retain(|_| self.held.table_fed_by(self.archive.relation()).is_none());
+        let gone = self.judge(holder, is_held).gone(&page.wanted, &preview);
         let digests =
             gone.into_iter().map(|(carrier, it)| (carrier, digest(carrier, it))).collect();
         self.hide(disk, holder, &preview.seen, digests);

@@ -5,7 +5,7 @@
 //!
 //! Invariant: a row leaves for being absent only at an edge that has every edit which was shown.
 
-use driftwood_flow::{Claims, Derivation, Holder, ViewShape};
+use driftwood_flow::{Claims, Holder, ViewShape};
 use driftwood_lattice::{DotSet, Lattice};
 
 use super::Subscription;
@@ -174,12 +174,10 @@ impl Subscription {
             return;
         }
         let relation = self.archive.relation();
-        let likeness = holder.likeness(relation, &self.held);
         if self.held.table_fed_by(relation).is_some() {
-            let mut deletes = holder.deleting_versions(relation, &download.new_rows());
-            deletes.retain(|_| !likeness.is_frozen(0));
-            return self.take_deletes(disk, holder, edits, deletes);
+            return self.take_deletes(disk, holder, edits, &download.new_rows());
         }
+        let likeness = holder.likeness(relation, &self.held);
         let applied = self.applied_frontier();
         let lacking = &self.shown_frontier().difference(edits);
         let removed =
@@ -187,21 +185,6 @@ impl Subscription {
         let digests =
             removed.into_iter().map(|(carrier, it)| (carrier, digest(carrier, it))).collect();
         self.hide(disk, holder, edits, digests);
-    }
-
-    /// A row of a device table is the join of its versions, so those of an edge with other `edits` can be taken as they are.
-    fn take_deletes(
-        &mut self,
-        disk: &mut dyn Storage,
-        holder: &mut Holder,
-        edits: &DotSet,
-        deletes: Vec<&Derivation>,
-    ) {
-        if !deletes.is_empty() {
-            self.change_withdrawn(disk, holder, edits, |it| {
-                it.deletes.extend(deletes.into_iter().cloned())
-            });
-        }
     }
 
     /// The edge took the device to have a row that it lacks. That happens when a row shows again
