@@ -201,6 +201,8 @@ impl Subscription {
     /// Fetches the edition that `app` has from now on, if it has one.
     pub fn follow(&mut self, disk: &mut dyn Storage, holder: &mut Holder, app: &Arc<App>) {
         let relation = self.archive.relation();
+        let has_stale_masks =
+            [&self.held, &self.source].iter().any(|it| app.needs_values_hidden_by(it, relation));
         self.source = if app.get(relation).is_some() { app } else { &self.held }.clone();
         let edition = self.source.edition(relation);
         let is_held = self.held.has_edition(edition);
@@ -216,6 +218,9 @@ impl Subscription {
                 self.download_state.moved_to(edition, cursor, !is_held && self.has_values());
             self.archive.left_at = left_at;
             self.start_over(disk);
+        }
+        if has_stale_masks {
+            self.refetch(disk);
         }
         if !self.awaits_download(&self.source) {
             self.read_by_source(disk, holder);
