@@ -43,6 +43,20 @@ struct Use {
     is_part: bool,
 }
 
+impl App {
+    /// Whether a state of `view` from under `other` has its edition, but stand-ins that may give other
+    /// results here. A slice does not count, since its checksum would differ.
+    pub fn needs_values_hidden_by(&self, other: &Self, view: RelationId) -> bool {
+        let masks = |app| Mask::all_of(app, view, &Cut::of(app, view));
+        let is_changed = |(was, is): (&Mask, Mask)| !was.is_empty() && was.hidden != is.hidden;
+        self.get(view).is_some()
+            && self.has_later_sql(view)
+            && other.has_edition(self.edition(view))
+            && !self.is_sliced(view)
+            && masks(other).iter().zip(masks(self)).any(is_changed)
+    }
+}
+
 impl Mask {
     /// One for each carrier of `cut`, which is that of `view`.
     pub fn all_of(app: &App, view: RelationId, cut: &Cut) -> Vec<Self> {
@@ -77,10 +91,6 @@ impl Mask {
 
     pub fn is_empty(&self) -> bool {
         self.hidden.is_empty()
-    }
-
-    pub fn hides_as(&self, other: &Self) -> bool {
-        self.hidden == other.hidden
     }
 
     pub fn hides(&self, column: usize) -> bool {
