@@ -20,3 +20,18 @@ A preview ignores hidden columns in what is asked of it, or a holder could guess
 **Wrong guess.** That a key could be hidden by a hash on both sides. It has no secret, and an earlier edge's rows would not match a later one's.
 
 **Left.** The columns that `ON` sets equal are sent, as those of a tally's key are. A file in force still sends the inputs of an expression that no constant stands in for; `driftwood check` names them.
+
+## A mask that comes back
+
+An independent check of this change found a wrong answer that it had caused (`phone-keeps-a-masks-constants-after-two-applies`). `apply` compares a file only with the one before it. A phone that missed a file in between
+kept its stand-ins under the same edition, and showed null for a number that the view now had. I had seen that path, and wrongly taken it for negligible: going back to an earlier form of a view is what an operator does to undo a change.
+
+A device now fetches a view again whenever the file that it follows needs values that the held one hid. An application of `cd8b256e` cannot know that, and stays open as `earlier-game-keeps-a-masks-constants-after-two-applies`.
+
+| Option for those | Against |
+|---|---|
+| Put the mask in the edition | They would get no rows of any masked view, and nothing would tell them why. |
+| Mask only slices, which checksums verify | Every file in force that masks a servers' table would leak again, in plain use. |
+| Keep the masks of all earlier files in the charter, and refuse a file that meets one | It changes a stored record. This is the fix to try next. |
+
+The refusal in `apply` stays for those applications, though it keeps a file that adds a mask from being undone (`file-that-adds-a-mask-cannot-be-undone`). Without it, one `apply` would give them a wrong answer.
