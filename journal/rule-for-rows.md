@@ -31,12 +31,16 @@ Whether a winner had *seen* a write cannot be stored exactly either. An insert n
 
 - **An old insert that has beaten a delete can be stored in the later life.** It then seemed to have seen what it had not, and beat an old insert that version 11 keeps. The mixed model found it.
 - **A parent's time names it.** Behind a fast clock all rivals have one time.
+- **A download replaces a version in one step.** It may remove first. The device then forgot its insert at any update by another, which the stricter judge of `faults/independent/rows` found.
+- **Only an old insert needs the old order.** So does a new one on top of it, whose writer never learnt the times of earlier lives (`late-delete-of-a-row-from-before-an-upgrade-takes-its-successor`).
+- **A writer has seen its own earlier inserts.** Not once its slice has changed (`phones-second-insert-loses-to-its-first`).
 - **One parent is enough.** Forty saves by one offline phone hid the fork.
 - **A current edge that lacks a folded write has dropped it.** Only if an old edge made its state, and it reaches every other.
 
 ## Checked
 
 `lattice/tests/lattice/row_state` plays every history of five writes by right clocks and of four by wrong ones on the shipped type, with every subset seen and every subset delivered. It does the same for four writes beside a copy of version 11's rule.
+`upgrade-under-row-writes-loses-nothing` and `rows-stamps-and-backups-of-cd8b256e-open-whole` use that release's real programs and folders.
 
 ## What it costs
 
@@ -49,4 +53,4 @@ Whether a winner had *seen* a write cannot be stored exactly either. An insert n
 ## Left
 
 - Beside old edges, an insert by a clock that is over a second behind can lose to the row that it replaced, if an old edge has merged the delete away and that row comes again.
-- An old edge merges by the old rule, and today's exporter by the new. After a conflict in a mixed cluster the export may have a row that the edges have dropped.
+- An old edge merges by the old rule, and today's exporter by the new. And an old update lands on its insert only if it comes before a later life has pruned it. So after a conflict in which an old program takes part, the export may differ from the edges. To keep such updates in the lattice would keep deleted values. The exporter could note each key whose write did not stand, and read it from an edge five seconds later. That was not built, since a current edge may lack writes across a partition, and to adopt its row would then lose them.

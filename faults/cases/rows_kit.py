@@ -1,7 +1,10 @@
 """What the cases about rows that devices write share."""
 
+import sqlite3
 import time
 from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
 from subprocess import CompletedProcess
 
 from kit import Cluster
@@ -38,3 +41,9 @@ def is_reported(phone: Phone, note: str) -> bool:
     """Whether the phone lists an insert with this note as overruled."""
     said = phone("undelivered", check=True).said
     return "overruled" in said and note in said
+
+
+def select(database: Path, query: str) -> list[tuple[object, ...]]:
+    """Closes it at once, since a late close removes files while the case's folder is being erased."""
+    with closing(sqlite3.connect(database)) as connection:
+        return connection.execute(query).fetchall()

@@ -345,4 +345,5 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A device derived a view from the wrong rows, or did not derive it](device-chose-the-wrong-source-for-a-view.md)
 - [A phone that crossed a split took an edit for a removal](crossing-took-an-edit-for-a-removal.md)
 - [An application of `c662031f` was current on a view that it could not compile](old-game-was-current-on-its-own-definition.md)
+- [Lesser faults of tables that devices write](rows-lesser-faults.md)
 - [Users' names met the exporter's own](users-names-met-the-exporters.md)

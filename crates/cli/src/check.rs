@@ -229,6 +229,13 @@ pub fn receipt(app: &App, view: RelationId) -> String {
 }
 
 fn received(app: &App, view: RelationId) -> Vec<String> {
+    if let Definition::View(plan) = &app[view].definition
+        && app.reads_local_table(view)
+    {
+        let shared = plan.variables().into_iter().filter(|&it| !app[it].is_local());
+        let each = shared.map(|it| format!("all that its role may read of {}", app[it].name));
+        return each.chain(["none of its rows, which it works out itself".into()]).collect();
+    }
     let joins = match &app[view].definition {
         _ if app.unmatched(view).is_empty() => "",
         Definition::View(plan) if plan.has_top_or_left_join() => {

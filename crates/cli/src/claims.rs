@@ -68,7 +68,7 @@ impl ReaderOptions {
         for claim in given.filter(|claim| !read.contains(claim)) {
             let advice = match closest(claim, &read) {
                 Some(guess) => format!("did you mean `{guess}`?"),
-                None if sliced_by.is_empty() => "it is the same for every reader".into(),
+                None if sliced_by.is_empty() => "it is not sliced, so all its rows are read".into(),
                 None => format!("it is sliced by {}", sliced_by.join(" and ")),
             };
             eprintln!("warning: {name} does not read the claim `{claim}`; {advice}");

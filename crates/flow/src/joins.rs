@@ -204,6 +204,7 @@ impl JoinCheck {
                 table: catalog.table(app.stored_as(id)),
                 relation: &app[id],
                 census: None,
+                closed: None,
             };
             Rows::of_variable(rows, app[id].columns.len())
         };

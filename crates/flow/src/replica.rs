@@ -271,7 +271,13 @@ impl Replica {
             None if self.app()[relation].is_view() => {
                 self.derived.read_view(relation).expect("a view is watched before it is read")
             }
-            None => read_table(self.app(), &self.catalog, &self.derived.censuses, relation),
+            None => read_table(
+                self.app(),
+                &self.catalog,
+                &self.derived.censuses,
+                self.calendar(),
+                relation,
+            ),
         }
     }
 
@@ -386,7 +392,8 @@ impl Replica {
         for (id, table) in app.relations().filter(|&(id, now)| old.get(id) != Some(now)) {
             if matches!(table.definition, Definition::Table(_)) {
                 let rows = visible::rows_from(self.catalog.table(app.stored_as(id)), table, &[]);
-                derived.censuses.insert(id, rows.collect());
+                let open = rows.filter(|row| !derived.tallies.has_closed(id, row)).collect();
+                derived.censuses.insert(id, open);
             }
         }
         derived.watches.retain(|id| app.reads_alike(&old, id));
@@ -422,7 +429,8 @@ impl Replica {
 
     fn maintain(&mut self, views: &[RelationId]) {
         let Derived { app, tallies, censuses, maintained, room, .. } = &mut self.derived;
-        let rows_of = |table| read_table(app, &self.catalog, censuses, table);
+        let calendar = tallies.calendar();
+        let rows_of = |table| read_table(app, &self.catalog, censuses, calendar, table);
         let purpose = Purpose::Sharing(room.clone());
         maintained.push(Maintained::of_variables(app, views, purpose, tallies, rows_of));
     }
@@ -512,9 +520,11 @@ fn read_table<'a>(
     app: &'a App,
     catalog: &'a Catalog,
     censuses: &'a BTreeMap<RelationId, Census>,
+    calendar: crate::Calendar,
     id: RelationId,
 ) -> Rows<'a> {
     let (relation, census) = (&app[id], censuses.get(&id));
-    let table = Sorted::Table { table: catalog.table(app.stored_as(id)), relation, census };
+    let closed = relation.retention.closed_through(calendar);
+    let table = Sorted::Table { table: catalog.table(app.stored_as(id)), relation, census, closed };
     Rows::of_variable(table, relation.columns.len())
 }

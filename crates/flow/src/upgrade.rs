@@ -197,7 +197,13 @@ fn check_relation<'a>(old: &App, was: &'a Relation, new: &'a App) -> Result<(), 
     };
     now.columns.iter().find(has_no_value).map_or(Ok(()), |column| {
         let problem = "is new and NOT NULL, and the rows that exist have no value for it";
-        Err(Unsafe::of(now, column, problem, "give it a DEFAULT, or let it be NULL"))
+        let help = match column.generated {
+            None => "give it a DEFAULT, or let it be NULL",
+            Some(_) => {
+                "only a writer works out this DEFAULT; give it a constant one, or let it be NULL"
+            }
+        };
+        Err(Unsafe::of(now, column, problem, help))
     })
 }
 

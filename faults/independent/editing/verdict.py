@@ -19,6 +19,10 @@ def key_of(form: Row) -> tuple[str, int]:
     return form["team"], form["id"]
 
 
+def is_mark(row: Row, number: int) -> bool:
+    return row["variable"] == "marks" and row["key1"] == number
+
+
 class Judge:
     def __init__(self, history: list[Entry]) -> None:
         self.history, self.broken, self.seen = history, [], Counter()
@@ -29,7 +33,7 @@ class Judge:
         self.reads = [read for read in self.of["read"] if read["ok"]]
         self.agreements = [quiet for quiet in self.of["quiet"] if not quiet["faults"]]
         listed = [row for read in self.reads for row in read.get("undelivered", ()) if row["reason"] == "overruled"]
-        self.reported = {int(number) for row in listed for number in re.findall(r"born\D+(\d+)", str(row))}
+        self.reported = {row["new_born"] for row in listed if row.get("new_born")}
         # A call whose insert is overruled is listed whole, and counts nowhere.
         self.declined = {row["key1"] for row in listed if row["variable"] == "marks"}
         self.births: dict[int, int] = {}
@@ -41,7 +45,7 @@ class Judge:
         for quiet in self.agreements:
             self.counts(quiet)
             self.merges(quiet)
-        for check in (self.each_read, self.forward, self.freshness, self.calls, self.overruled):
+        for check in (self.each_read, self.forward, self.freshness, self.calls, self.overruled, self.declines):
             check()
         return self
 
@@ -184,7 +188,7 @@ class Judge:
             counted = {(name, row["id"]) for name in ("sales", "marks") for row in rows.get(name, ())}
             if not has_ended:
                 self.hold("nothing_comes_back", not now & gone, f"{where}: {now & gone}")
-                lacks = {it for it in sold - counted if it[0] in rows and it[1] not in self.declined}
+                lacks = {it for it in sold - counted if it[0] in rows and not self.is_own_declined(it[1], event)}
                 self.hold("never_backward", not lacks, f"{where}: {sorted(lacks)[:5]}")
                 continue
             gone.update(value for value in shown - now if since[value] < event["start"])
@@ -276,3 +280,22 @@ class Judge:
                 "before" not in it or ("born", number) in self.replaced(it) for it in deletes
             ):
                 self.hold("latest_insert_stands", forms.get(tuple(key)) == number, f"at {quiet['start']}: {number}")
+
+    def is_own_declined(self, number: int, read: Entry) -> bool:
+        return number in self.declined and self.writes[number]["node"] == read["node"]
+
+    def declines(self) -> None:
+        """A call is declined only for an insert that has a later rival, and no sync is safe while it is listed."""
+        has_wrong_clocks = any(fault["kind"] == "clock" for fault in self.of["fault"])
+        for number in self.declined:
+            write = self.writes[number]
+            rivals = [it for it in self.writes.values() if it["update"]["key"] == write["update"]["key"]]
+            rivals = [it for it in rivals if it is not write and it["update"]["kind"] == "insert"]
+            has_rival = any(has_wrong_clocks or not it["ok"] or it["end"] > write["start"] for it in rivals)
+            self.hold("declined_has_a_rival", write["update"]["kind"] == "insert" and has_rival, f"call {number}")
+            phone = (write["node"], write["life"])
+            reads = (it for it in self.reads if (it["node"], it["life"]) == phone)
+            listed = [it["start"] for it in reads for row in it["undelivered"] if is_mark(row, number)]
+            syncs = (it for it in self.of["sync"] if (it["node"], it["life"]) == phone and it.get("safe"))
+            early = [it["start"] for it in syncs if write["end"] < it["start"] < max(listed, default=0)]
+            self.hold("declined_is_not_safe", not early, f"call {number} at {early[:3]}")

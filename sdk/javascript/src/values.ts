@@ -57,7 +57,17 @@ export function join(fields: Uint8Array[], rest: Uint8Array[] = []): Uint8Array 
 }
 
 export function utf8(json: unknown): Uint8Array {
-  return encoder.encode(JSON.stringify(json));
+  const text = JSON.stringify(json);
+  // Only half of a surrogate pair is escaped so, but a backslash in a string may look like that.
+  if (text.includes("\\ud")) JSON.stringify(json, refuseHalfCharacter);
+  return encoder.encode(text);
+}
+
+function refuseHalfCharacter(name: string, value: unknown): unknown {
+  if (typeof value === "string" && /\p{Surrogate}/u.test(value)) {
+    throw invalid(`${JSON.stringify(value.slice(-20))}, given for ${name}, has half of a character; cut text between code points`);
+  }
+  return value;
 }
 
 /** Takes one thing after another from some bytes. */

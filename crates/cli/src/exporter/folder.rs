@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Result, ensure};
 use driftwood_client::api::value_to_json;
 use driftwood_edge::signals;
-use driftwood_flow::{Column, Key, Relation, RelationId, Type, Value};
+use driftwood_flow::{Column, Key, Relation, RelationId, Row, Type, Value};
 use driftwood_protocol::export::WriterKey;
 use driftwood_store::InPlace;
 use rusqlite::{
@@ -193,15 +193,24 @@ impl Transaction for rusqlite::Transaction<'_> {
         Ok(0)
     }
 
-    fn prepare_rows(&mut self, table: &Relation, columns: &[&Column]) -> Result<()> {
+    fn prepare_rows(&mut self, table: &Relation) -> Result<()> {
         self.execute_batch(rows::CREATE_TABLE)?;
-        for Column { name, ty, .. } in columns {
+        for Column { name, ty, .. } in &table.columns {
             if !self.column_exists(None, table.name.as_str(), name.as_str())? {
                 let (table, ty) = (&table.name, type_name(*ty));
                 self.execute_batch(&format!("ALTER TABLE \"{table}\" ADD \"{name}\" {ty}"))?;
             }
         }
         Ok(())
+    }
+
+    fn update_rows(&mut self, table: &Relation, rows: &[Row]) -> Result<Vec<usize>> {
+        let values = sql::list(table.columns.iter().map(|it| format!("? AS \"{}\"", it.name)));
+        let mut update = self.prepare(&sql::update(table, &format!("SELECT {values}")))?;
+        for row in rows {
+            update.execute(params_from_iter(row.iter().map(to_sqlite)))?;
+        }
+        Ok(Vec::new())
     }
 
     fn row_keys(&mut self, table: RelationId, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>> {

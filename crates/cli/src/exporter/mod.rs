@@ -232,13 +232,19 @@ impl Exporter<'_> {
     }
 
     fn reload(&mut self) -> Result<()> {
-        if !self.sink.must_reload()? {
-            return Ok(());
-        }
+        let Some(is_needed) = self.sink.due_reload()? else { return Ok(()) };
         let edges = self.drainers.values().map(|it| it.url.clone()).collect();
         let profile = Profile { edges, ..self.connection.access.administrator()? };
         let mut client = Client::new(&profile)?.with_patience(self.connection.patience);
-        reload::run(&mut client, &mut self.sink, &self.vocabulary)
+        match reload::run(&mut client, &mut self.sink, &self.vocabulary) {
+            Err(error) if !is_needed && error.is::<Error>() => {
+                eprintln!(
+                    "The rows that devices write will be checked at the next start: {error:#}"
+                );
+                Ok(())
+            }
+            outcome => outcome,
+        }
     }
 
     /// Fails if the edge waits for a take-over, as after a restore. That would forgive lost commits, so

@@ -4,9 +4,10 @@ use std::{collections::BTreeMap, fmt};
 
 use anyhow::{Context, Result};
 use driftwood_client::api::value_to_json;
-use driftwood_flow::{Column, Key, Relation, RelationId, Value};
+use driftwood_flow::{Column, Key, Relation, RelationId, Row, Value};
 use driftwood_postgres::Connection;
 use driftwood_protocol::export::WriterKey;
+use postgres::types::ToSql;
 use serde_json::Value as Json;
 
 use super::{
@@ -182,12 +183,47 @@ impl Transaction for Connection {
         refused::count(self)
     }
 
-    fn prepare_rows(&mut self, table: &Relation, columns: &[&Column]) -> Result<()> {
+    fn prepare_rows(&mut self, table: &Relation) -> Result<()> {
         self.batch_execute(&add_table(rows::TABLE, rows::CREATE_TABLE))?;
-        let add = |it: &&Column| {
-            format!("ALTER TABLE \"{}\" ADD IF NOT EXISTS \"{}\" {};", table.name, it.name, it.ty)
+        // Only the table's owner may alter it, even to no effect.
+        let present = self.prepare(&format!("SELECT * FROM \"{}\"", table.name))?;
+        let is_lacking = |it: &&Column| present.columns().iter().all(|own| own.name() != it.name);
+        let add = |Column { name, ty, default, .. }: &Column| {
+            // An exporter that has an earlier file leaves the column out.
+            let default = match default {
+                Value::Null => String::new(),
+                value => {
+                    let digits = sql::hex(text(value).as_bytes());
+                    format!(" DEFAULT convert_from(decode('{digits}', 'hex'), 'UTF8')::{ty}")
+                }
+            };
+            format!("ALTER TABLE \"{}\" ADD \"{name}\" {ty}{default};", table.name)
         };
-        self.batch_execute(&String::from_iter(columns.iter().map(add)))
+        self.batch_execute(&String::from_iter(table.columns.iter().filter(is_lacking).map(add)))
+    }
+
+    fn update_rows(&mut self, table: &Relation, rows: &[Row]) -> Result<Vec<usize>> {
+        let arrays = (1..).zip(&table.columns).map(|(n, it)| format!("${n}::text[]::{}[]", it.ty));
+        let (arrays, names) = (sql::list(arrays), sql::names(&table.columns));
+        let update = sql::update(table, &format!("SELECT * FROM unnest({arrays}) AS u ({names})"));
+        let cell = |value: &Value| (*value != Value::Null).then(|| text(value));
+        let column = |at: usize| Vec::from_iter(rows.iter().map(|row| cell(&row[at])));
+        let columns = Vec::from_iter((0..table.columns.len()).map(column));
+        let columns = Vec::from_iter(columns.iter().map(|it| it as &(dyn ToSql + Sync)));
+        self.batch_execute("SAVEPOINT updating")?;
+        match self.execute(&update, &columns) {
+            Ok(_) => self.batch_execute("RELEASE updating").map(|()| Vec::new()),
+            Err(error) if refused::may_be_refusal(&error) && !rows.is_empty() => {
+                self.batch_execute("ROLLBACK TO updating; RELEASE updating")?;
+                if rows.len() == 1 {
+                    return Ok(vec![0]);
+                }
+                let (first, second) = rows.split_at(rows.len() / 2);
+                let later = self.update_rows(table, second)?.into_iter().map(|at| first.len() + at);
+                Ok(self.update_rows(table, first)?.into_iter().chain(later).collect())
+            }
+            Err(error) => Err(error),
+        }
     }
 
     fn row_keys(&mut self, table: RelationId, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>> {

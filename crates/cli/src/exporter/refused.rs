@@ -20,6 +20,8 @@ pub const CREATE_TABLE: &str = "CREATE TABLE driftwood_export_refused (
 pub const RETRIED_AT_ONCE: u64 = 200;
 /// How many rows the server sifts in one statement. It finds an array's element by walking to it.
 const SIFTED_AT_ONCE: usize = 1000;
+/// And how many bytes. It copies the array for each element that it reads.
+const SIFTED_BYTES_MAX: usize = 256 << 10;
 
 /// A row's values, as PostgreSQL reads them.
 pub type Cells = Vec<Option<String>>;
@@ -44,7 +46,10 @@ pub fn merge_or_keep(database: &mut Connection, tally: &Relation, rows: &[Cells]
             merge(database, &[])?;
             // Sifting is thousands of statements in one. If cancelled, it would be so at every try.
             database.batch_execute("SET LOCAL statement_timeout = 0")?;
-            rows.chunks(SIFTED_AT_ONCE).try_for_each(|it| database.batch_execute(&sift(tally, it)?))
+            let bytes = |row: &Cells| row.iter().flatten().map(String::len).sum::<usize>();
+            let widest = rows.iter().map(bytes).max().unwrap_or(0);
+            let count = (SIFTED_BYTES_MAX / widest.max(1)).clamp(1, SIFTED_AT_ONCE);
+            rows.chunks(count).try_for_each(|it| database.batch_execute(&sift(tally, it)?))
         }
         Err(error) => Err(error),
     }

@@ -1,4 +1,4 @@
-//! After a take-over, the device tables are read from an edge before any write is merged into them.
+//! After a take-over, or an exporter of `cd8b256e`, the device tables are read from an edge before any write is merged into them.
 //!
 //! A new destination lacks the rows that later updates name. After a restore, the destination has states that the
 //! edges have lost, and those must beat no later write. So each key then goes on from the edges' state. Its
@@ -15,13 +15,18 @@ use super::sink::Sink;
 
 /// It may be interrupted, and another exporter may finish it first.
 pub fn run(client: &mut Client, sink: &mut Sink, app: &App) -> Result<()> {
-    let mut restoration = None;
+    let (mut restoration, mut is_whole) = (None, true);
     for table in app.device_tables().filter(|&it| app[it].is_exported()) {
-        if !load(table, client, sink, app, &mut restoration)? {
+        if !load(table, client, sink, app, &mut restoration, &mut is_whole)? {
             return Ok(());
         }
     }
-    sink.end_reload(restoration)
+    if !is_whole {
+        eprintln!(
+            "Some edge is out of reach, so the next start reads the rows that devices write again."
+        );
+    }
+    sink.end_reload(restoration, is_whole)
 }
 
 /// Says whether the reload is still to be finished.
@@ -31,12 +36,14 @@ fn load(
     sink: &mut Sink,
     app: &App,
     restoration: &mut Option<u64>,
+    is_whole: &mut bool,
 ) -> Result<bool> {
     let (mut request, mut loaded) = (RowsRequest { table, after: None }, HashSet::new());
     let calendar = loop {
         let page = RowsPage::decode(&client.export_rows(&request.encode())?)?;
         let first = *restoration.get_or_insert(page.restoration);
         ensure!(first == page.restoration, "the edges are of two restores; stop the old ones");
+        *is_whole &= page.is_whole;
         let states = page.states(table)?;
         let Some(last) = states.last() else { break page.calendar };
         request.after = Some(last.key.clone());

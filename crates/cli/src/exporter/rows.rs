@@ -109,14 +109,33 @@ impl Table {
         Ok(())
     }
 
-    /// Writes every row again, as when the table has gained a column.
-    pub fn show_all(&self, transaction: &mut dyn Transaction) -> Result<()> {
+    /// Sets each column that `is_new` in the rows that the table has. One that somebody has erased stays away, and
+    /// one that a restore has undone keeps its other values.
+    pub fn fill_columns(&self, is_new: &[bool], transaction: &mut dyn Transaction) -> Result<()> {
+        let is_written = |&at: &usize| at < self.relation.key_len || is_new[at];
+        let places = Vec::from_iter((0..is_new.len()).filter(is_written));
+        let mut narrow = self.relation.clone();
+        narrow.columns = places.iter().map(|&at| self.relation.columns[at].clone()).collect();
         let mut after = Vec::new();
-        while let keys = transaction.row_keys(self.id, &after, ROWS_MAX)?
+        while places.len() > narrow.key_len
+            && let keys = transaction.row_keys(self.id, &after, ROWS_MAX)?
             && let Some(last) = keys.last()
         {
             after.clone_from(last);
-            self.show_keys(&keys, transaction)?;
+            let (mut shown, mut rows) = (Vec::new(), Vec::new());
+            for (key, state) in transaction.row_states(self.id, &keys)? {
+                let row =
+                    self.relation.row_in(&postcard::from_bytes::<Key>(&key)?, &decode(&state)?);
+                if let Some(row) = row {
+                    rows.push(Row::new(places.iter().map(|&at| row[at].clone())));
+                    shown.push(key);
+                }
+            }
+            let refused = transaction.update_rows(&narrow, &rows)?;
+            self.show_keys(
+                &Vec::from_iter(refused.into_iter().map(|at| shown[at].clone())),
+                transaction,
+            )?;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftwood_flow::{App, Column, Key, Relation, RelationId, Value};
+use driftwood_flow::{App, Key, Relation, RelationId, Row, Value};
 use driftwood_protocol::export::{Destination, Page, Round, Series, WriterKey};
 use serde::{Deserialize, Serialize};
 
@@ -47,8 +47,10 @@ pub trait Transaction {
     /// Merges some of those again, each in its turn.
     fn retry_refused(&mut self, tally: &Relation) -> Result<()>;
     fn count_refused(&mut self) -> Result<u64>;
-    /// Makes [`rows::TABLE`] unless it exists, and adds to a device table those of `columns` that it lacks.
-    fn prepare_rows(&mut self, table: &Relation, columns: &[&Column]) -> Result<()>;
+    /// Makes [`rows::TABLE`] unless it exists, and adds to a device table the columns that it lacks.
+    fn prepare_rows(&mut self, table: &Relation) -> Result<()>;
+    /// Sets the columns of `table` in those of `rows` that it has. Returns the places of any that it refuses.
+    fn update_rows(&mut self, table: &Relation, rows: &[Row]) -> Result<Vec<usize>>;
     /// The first keys of a device table that follow `after`, in order.
     fn row_keys(&mut self, table: RelationId, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>>;
     fn row_states(&mut self, table: RelationId, keys: &[Vec<u8>]) -> Result<Vec<Stored>>;
@@ -72,12 +74,20 @@ struct State {
     /// It has taken the export over, and has not [read](super::reload) the device tables since.
     #[serde(default)]
     must_reload: bool,
+    /// It has read them from an edge that reached every other. An exporter of `cd8b256e` drops this, as it does
+    /// some writes that edges keep.
+    #[serde(default)]
+    has_every_row: bool,
     /// The cluster's restore when it last did.
     #[serde(default)]
     restoration: u64,
 }
 
 impl State {
+    fn is_reload_due(&self) -> bool {
+        self.must_reload || !self.has_every_row
+    }
+
     /// As [`Self::table`], for a device table. It gains the columns that are new.
     fn table_of_rows(
         &mut self,
@@ -87,11 +97,10 @@ impl State {
     ) -> Result<rows::Table> {
         let table = rows::Table { id, relation: self.table(app, id, transaction)? };
         let (known, columns) = (self.columns.entry(id).or_default(), &table.relation.columns);
-        let new = Vec::from_iter(columns.iter().filter(|it| known.insert(it.name.clone())));
-        if !new.is_empty() {
-            let added = if new.len() < known.len() { &new[..] } else { &[] };
-            transaction.prepare_rows(&table.relation, added)?;
-            table.show_all(transaction)?;
+        let is_new = Vec::from_iter(columns.iter().map(|it| known.insert(it.name.clone())));
+        if is_new.contains(&true) {
+            transaction.prepare_rows(&table.relation)?;
+            table.fill_columns(&is_new, transaction)?;
         }
         Ok(table)
     }
@@ -175,8 +184,9 @@ impl Sink {
         })
     }
 
-    pub fn must_reload(&mut self) -> Result<bool> {
-        self.transact(|state, _| Ok(state.must_reload))
+    /// `None` if no reload is due. Otherwise whether no write may be merged before it.
+    pub fn due_reload(&mut self) -> Result<Option<bool>> {
+        self.transact(|state, _| Ok(state.is_reload_due().then_some(state.must_reload)))
     }
 
     /// One step of a reload, which is told whether this `restoration` is new. `None` if the reload is over.
@@ -189,13 +199,14 @@ impl Sink {
     ) -> Result<Option<T>> {
         self.transact(|state, transaction| {
             let table = state.table_of_rows(app, table, transaction)?;
-            let is_restored = state.restoration != restoration;
-            state.must_reload.then(|| step(table, is_restored, transaction)).transpose()
+            let is_restored = state.must_reload && state.restoration != restoration;
+            state.is_reload_due().then(|| step(table, is_restored, transaction)).transpose()
         })
     }
 
-    pub fn end_reload(&mut self, restoration: Option<u64>) -> Result<()> {
+    pub fn end_reload(&mut self, restoration: Option<u64>, is_whole: bool) -> Result<()> {
         self.transact(|state, _| {
+            state.has_every_row = is_whole;
             (state.must_reload, state.restoration) =
                 (false, restoration.unwrap_or(state.restoration));
             Ok(())
@@ -315,6 +326,7 @@ impl Sink {
                     tables: BTreeMap::new(),
                     columns: BTreeMap::new(),
                     must_reload: false,
+                    has_every_row: true,
                     restoration: 0,
                 });
             ensure!(

@@ -67,6 +67,18 @@ pub fn replace_row(table: &Relation, columns: &[Column], source: &str) -> String
     format!("INSERT INTO \"{name}\" AS t ({columns}) {source} ON CONFLICT ({key}) DO {action}")
 }
 
+/// Sets the columns of `table` in the rows that it has, from those of `source`, which must name them alike.
+pub fn update(table: &Relation, source: &str) -> String {
+    let (key, values) = table.columns.split_at(table.key_len);
+    let set = list(values.iter().map(|it| format!("\"{0}\" = s.\"{0}\"", it.name)));
+    let same = Vec::from_iter(key.iter().map(|it| format!("t.\"{0}\" = s.\"{0}\"", it.name)));
+    format!(
+        "UPDATE \"{}\" AS t SET {set} FROM ({source}) AS s WHERE {}",
+        table.name,
+        same.join(" AND ")
+    )
+}
+
 /// A counter stops at the limit of a `BIGINT`, as at an edge. An overflow would stop the export for good.
 fn saturating_sum(old: &str, new: &str) -> String {
     let most = i64::MAX;
@@ -88,6 +100,6 @@ pub fn key(tally: &Relation) -> String {
     if tally.key_len == 0 { NO_KEY.into() } else { names(&tally.columns[..tally.key_len]) }
 }
 
-fn names(columns: &[Column]) -> String {
+pub fn names(columns: &[Column]) -> String {
     list(columns.iter().map(|column| format!("\"{}\"", column.name)))
 }

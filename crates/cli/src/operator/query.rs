@@ -28,9 +28,17 @@ pub fn run(Options { sql, parameters, stale, reader, connection }: Options) -> R
         let json = word.parse().ok().filter(|it: &Json| !it.is_array() && !it.is_object());
         json.unwrap_or_else(|| word.into())
     };
-    let parameters = parameters.into_iter().map(parameter).collect();
+    let parameters: Vec<Json> = parameters.into_iter().map(parameter).collect();
+    let has_number = parameters.iter().any(Json::is_number);
     let request = QueryRequest { sql, parameters, token: None, stale, claims: reader.to_json()? };
-    let reply = connection.client()?.query(&request)?;
+    let reply = connection.client()?.query(&request).map_err(|error| match error.to_string() {
+        text if has_number && text.contains("CAST") => {
+            anyhow::anyhow!(
+                "{text}\nA parameter that is text but looks like a number needs quotes: '\"1.50\"'"
+            )
+        }
+        _ => error.into(),
+    })?;
     if !reply.current {
         eprintln!("warning: these rows may not be current, since the edge is behind");
     }

@@ -107,6 +107,6 @@ fn a_claim_that_a_view_does_not_read_gets_a_hint() {
     let warnings = |line| String::from_utf8(desk.command(line).output().unwrap().stderr).unwrap();
     assert_says(&warnings("read mine --claim gmae=chess"), "did you mean `game`?");
     assert_says(&warnings("why mine chess --claim country=DE"), "sliced by auth.jwt()->>'game'");
-    assert_says(&warnings("read tasks --claim game=chess"), "the same for every reader");
+    assert_says(&warnings("read tasks --claim game=chess"), "it is not sliced");
     assert_eq!(warnings("read mine --claim game=chess"), "");
 }

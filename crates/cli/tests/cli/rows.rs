@@ -13,6 +13,7 @@ use crate::{
 
 const INSPECTIONS: &str = include_str!("../../../../examples/inspections/app.sql");
 const README: &str = include_str!("../../../../examples/inspections/README.md");
+const MANUAL: &str = include_str!("../../../../docs/building/rows.md");
 
 const SHOP: &str = "
     CREATE TABLE orders (
@@ -40,6 +41,29 @@ impl Desk {
     fn names_on(&self, till: &str) -> Vec<Json> {
         let rows = self.json(&format!("device {till} list customers"))["rows"].clone();
         rows.as_array().unwrap().iter().map(|row| row["name"].clone()).collect()
+    }
+}
+
+#[test]
+fn the_manuals_snippets_run() {
+    let between = |start, end| MANUAL.split(start).nth(1).unwrap().split(end).next().unwrap();
+    let sql = format!(
+        "{} CREATE TABLE visits (day DATE PRIMARY KEY) PARTITION BY{}; CREATE LOCAL TABLE{};",
+        between("```sql", "```"),
+        between("`PARTITION BY", "`"),
+        between("`CREATE LOCAL TABLE", "`")
+    );
+    let desk = Desk::new(&sql);
+    let _cluster = desk.up(1);
+    desk.run("token ada --role worker --claim team=red --save ada.toml");
+    desk.run("device tablet init app.sql --profile ada.toml");
+    let form = |done| json!([{"team": "red", "id": "f1", "note": "leak", "done": done}]);
+    let lines = Vec::from_iter(between("```sh\n", "```").lines());
+    let expected = [form(false), form(true), json!([])];
+    assert_eq!(lines.len(), expected.len());
+    for (line, rows) in lines.into_iter().zip(expected) {
+        desk.shell(&format!("set -e\n{line}\ndriftwood device tablet sync"));
+        assert_eq!(desk.json("read forms")["rows"], rows);
     }
 }
 

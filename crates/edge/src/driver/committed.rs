@@ -36,7 +36,7 @@ impl Committed<'_> {
         self.edge.rows_for_export(request)
     }
 
-    pub fn count_overruled(&self, stamp: &Stamp) -> u64 {
+    pub fn count_overruled(&self, stamp: &Stamp) -> Option<u64> {
         self.edge.count_overruled(stamp)
     }
 

@@ -337,6 +337,13 @@ impl Pinned {
             return Err(Failure::invalid(DeviceError::Local(name.into()).to_string()));
         }
         let may_read = self.app.may_read(&caller.role, relation);
+        if !may_read && self.app.is_confined(&caller.role, relation) {
+            let message = format!(
+                "this role may not read `{name}` over HTTP, since a policy confines it; hold it on a \
+                 device, or read a view that tests the claims"
+            );
+            return Err(Failure::new(ErrorCode::Forbidden, message));
+        }
         if may_read { Ok(relation) } else { Err(Refusal::MayNotRead(name.to_owned()).into()) }
     }
 }

@@ -124,9 +124,10 @@ pub(super) async fn commit(
     let updates = stamp.updates();
     let mut dated = service.perishable(updates.iter().map(|it| (it.cell.tally, &*it.cell.key)));
     dated.extend(stamp.row_expiries());
-    let overruled = match stamp.writes_rows_of(&service.app).then(|| stamp.clone()) {
+    let of_rows = stamp.writes_rows_of(&service.app).then(|| stamp.clone());
+    let overruled = match of_rows.clone() {
         Some(stamp) => service.inbox.read(move |edge| Ok(edge.count_overruled(&stamp))).await?,
-        None => 0,
+        None => Some(0),
     };
     let request = Request::Commit(earlier.iter().fold(stamp, Stamp::after), wait.into());
     let response = match (service.inbox.request(request).await?, earlier) {
@@ -137,7 +138,11 @@ pub(super) async fn commit(
         }
         (response, _) => response,
     };
-    service.written(response, &dated, overruled)
+    let overruled = match of_rows.filter(|_| overruled.is_none()) {
+        Some(stamp) => service.inbox.finish(move |edge| edge.count_overruled(&stamp)).await?,
+        None => overruled,
+    };
+    service.written(response, &dated, overruled.unwrap_or(0))
 }
 
 impl Pinned {

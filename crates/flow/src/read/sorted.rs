@@ -4,7 +4,7 @@ use driftwood_lattice::table::Table;
 
 use super::Census;
 use crate::{
-    Relation, Row, Value,
+    Date, Relation, Row, Value,
     inputs::{tallies::Tally, visible},
     rows::versions,
     view::output::Output,
@@ -21,6 +21,8 @@ pub(crate) enum Sorted<'a> {
         table: &'a Table<Row>,
         relation: &'a Relation,
         census: Option<&'a Census>,
+        /// The last closed day of a device table. Its rows show no more, though they leave only in a sweep.
+        closed: Option<Date>,
     },
     Tally(&'a Tally),
     /// With the length of its key.
@@ -90,8 +92,8 @@ impl<'a> Sorted<'a> {
     /// As [`Self::with_prefix`], but of a device table the versions of the keys that such rows may have.
     pub(super) fn stored(self, prefix: Row) -> RowIter<'a> {
         match self {
-            Self::Table { table, relation, .. } if relation.is_device_table() => {
-                Box::new(versions::stored(table, relation, &prefix, &prefix))
+            Self::Table { table, relation, closed, .. } if relation.is_device_table() => {
+                Box::new(versions::stored(table, relation, closed, &prefix, &prefix))
             }
             _ if prefix.is_empty() => self.iter(),
             _ => self.with_prefix(prefix),
@@ -102,8 +104,8 @@ impl<'a> Sorted<'a> {
     /// last that has `prefix`, and passes over no deleted key beyond that.
     fn near(self, start: &[Value], prefix: &[Value]) -> RowIter<'a> {
         match self {
-            Self::Table { table, relation, .. } if relation.is_device_table() => {
-                let stored = versions::stored(table, relation, start, prefix);
+            Self::Table { table, relation, closed, .. } if relation.is_device_table() => {
+                let stored = versions::stored(table, relation, closed, start, prefix);
                 Box::new(versions::shown(relation, stored).flatten())
             }
             Self::Table { table, relation, .. } => {

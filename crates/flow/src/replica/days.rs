@@ -1,7 +1,10 @@
 //! Moving a replica to another [`Calendar`].
 
 use super::Replica;
-use crate::{Calendar, Key, RelationId, Value, graph::Sign, view::maintained::Maintained};
+use crate::{
+    Calendar, Key, RelationId, Row, Value, graph::Sign, rows::versions,
+    view::maintained::Maintained,
+};
 
 impl Replica {
     /// The dates by which it reads.
@@ -36,6 +39,20 @@ impl Replica {
         watched.retain(|&id| self.is_watched(id));
 
         self.tell_watchers(&watched, Sign::Removed);
+        for table in app.device_tables() {
+            let has_closed = |row: &Row| app[table].retention.has_closed(row, calendar);
+            let mut census = self.derived.censuses.remove(&table).unwrap_or_default();
+            let rows = versions::stored(
+                self.catalog.table(table.versions()),
+                &app[table],
+                app[table].retention.closed_through(self.calendar()),
+                &[],
+                &[],
+            );
+            let closed = versions::shown(&app[table], rows.take_while(has_closed)).flatten();
+            closed.for_each(|row| census.apply(&row, Sign::Removed));
+            self.derived.censuses.insert(table, census);
+        }
         let derived = &mut self.derived;
         derived.maintained.retain(|views| !is_dated(views));
         let emptied = derived.tallies.set_calendar(calendar);

@@ -28,7 +28,9 @@ impl Derived {
         let Some(change) = RowChange::of(transition, &self.app[table]) else { return };
         let row = |it: &Joined| Some(it.derive(&self.app[table], &change.key)?.row);
         let [before, after] = [&change.before, &change.after].map(row);
-        self.table_changes.replace(before, after);
+        if !self.tallies.has_closed(table, &change.key) {
+            self.table_changes.replace(before, after);
+        }
         for publication in all_publications(&mut self.publications, &mut self.sliced) {
             publication.row_changed(table, &change, &mut self.tallies);
         }

@@ -10,7 +10,7 @@ use driftwood_lattice::{
 };
 
 use super::{RowWrite, State, write::decode_state};
-use crate::{App, Catalog, Derivation, Key, Relation, RelationId, Row, Support, Value};
+use crate::{App, Catalog, Date, Derivation, Key, Relation, RelationId, Row, Support, Value};
 
 /// The join of some versions, each of which ends with its state.
 pub(crate) fn join<'a>(versions: impl IntoIterator<Item = &'a Row>) -> State {
@@ -55,15 +55,19 @@ pub(crate) fn starting_at<'a>(
     })
 }
 
-/// The versions of the keys from that of `start` on, as long as they agree with `prefix`.
+/// The versions of the keys from that of `start` on, as long as they agree with `prefix`. It leaves out the days
+/// through `closed`.
 pub(crate) fn stored<'a>(
     versions: &'a Table<Row>,
     table: &Relation,
+    closed: Option<Date>,
     start: &[Value],
     prefix: &[Value],
 ) -> impl Iterator<Item = Row> + use<'a> {
     let [first, prefix] =
         [start, prefix].map(|it| Key::new(it.iter().take(table.key_len).cloned()));
+    let open = closed.and_then(|it| Date::from_days(it.days() + 1)).map(|it| Key::new([it.into()]));
+    let first = open.filter(|it| *it > first).unwrap_or(first);
     let within = versions.starting_at(first).take_while(move |(key, _)| key.starts_with(&prefix));
     within.map(|(_, version)| version.row().clone())
 }

@@ -55,12 +55,15 @@ impl RowWrite {
                     check_update(table, *place, value)?;
                     Ok((ids[place - table.key_len], value.clone()))
                 };
-                let values = columns.iter().map(checked).collect::<Result<Vec<_>, _>>()?;
+                // An application may pass a whole row that it has read.
+                let others = columns.iter().filter(|(place, value)| key.get(*place) != Some(value));
+                let values = others.map(checked).collect::<Result<Vec<_>, _>>()?;
+                let is_empty = values.is_empty();
                 let state = known.update(clock, values).ok_or_else(|| EditError::NoSuchRow {
                     table: table.name.clone(),
                     key: Row::new(key.iter().cloned()),
                 })?;
-                Some(state).filter(|_| !columns.is_empty())
+                Some(state).filter(|_| !is_empty)
             }
             Edit::Delete { .. } if is_closed => known.insert(clock, inserter << 8, []).delete(),
             Edit::Delete { .. } => known.delete(),

@@ -12,8 +12,8 @@ pub enum Change {
     AddVariable(String),
     /// A new view of this name.
     AddView(String),
-    /// A new `column` of a `table`.
-    AddColumn { table: String, column: String },
+    /// A new `column` of a `table`. Its default `is_generated` if each writer works it out.
+    AddColumn { table: String, column: String, is_generated: bool },
     /// The columns of this table stand in another order.
     ReorderColumns(String),
     /// A `view` gives other rows or columns. If it `is_sent_anew`, its holders need other ones too.
@@ -110,7 +110,11 @@ fn of_relation(old: &App, new: &App, id: RelationId) -> Vec<Change> {
         }
         Some(was) if was.columns.len() == now.columns.len() => vec![Change::ReorderColumns(name)],
         Some(was) => (now.columns.iter().filter(|column| was.column(&column.name).is_none()))
-            .map(|column| Change::AddColumn { table: name.clone(), column: column.name.clone() })
+            .map(|column| Change::AddColumn {
+                table: name.clone(),
+                column: column.name.clone(),
+                is_generated: column.generated.is_some(),
+            })
             .collect(),
     }
 }
@@ -142,6 +146,9 @@ impl Change {
         const ANEW: &str =
             "devices that hold it fetch its rows again, but no large value they have";
         match self {
+            Self::AddColumn { is_generated: true, .. } => {
+                "only inserts under this file get its default; other rows show NULL until it is written"
+            }
             Self::AddColumn { .. } => {
                 "rows show its default until it is written; none is rewritten"
             }
@@ -175,7 +182,7 @@ impl fmt::Display for Change {
         match self {
             Self::AddVariable(name) => write!(f, "add the variable {name}"),
             Self::AddView(name) => write!(f, "add the view {name}"),
-            Self::AddColumn { table, column } => write!(f, "add the column {table}.{column}"),
+            Self::AddColumn { table, column, .. } => write!(f, "add the column {table}.{column}"),
             Self::ReorderColumns(table) => write!(f, "reorder the columns of {table}"),
             Self::ChangeView { view, .. } => write!(f, "change the view {view}"),
             Self::Policies { role, relation, .. } => {

@@ -61,12 +61,12 @@ impl<V: Clone + Ord> RowState<V> {
             return Fate::Stands;
         }
         let roots = origin.root(row).zip(own_origin.root(name));
-        let is_own = row.birth.map(Birth::writer) == name.birth.map(Birth::writer);
+        let is_own = row.birth.map(Birth::writer) == name.birth.map(Birth::writer)
+            && origin.root(row) == own_origin.root(name);
         match origin {
             // An insert does not say whether it has seen the row, or its delete.
             _ if name.is_deleted() => Fate::Beaten,
             _ if row.birth == name.birth => Fate::Replaced,
-            Origin::First if is_own => Fate::Replaced,
             Origin::After { parent, .. } if is_own && parent < name.birth => Fate::Replaced,
             Origin::After { parent, .. } if parent == name.birth => Fate::Replaced,
             Origin::After { parent, .. } if parent < name.birth => Fate::Overruled,

@@ -40,11 +40,20 @@ impl<V: Clone + Ord> RowState<V> {
     pub(super) fn shown(&self) -> Option<(Name, Origin)> {
         let ((latest, origin), last) = self.latest().zip(self.arrived().next_back())?;
         // An old writer's times begin again with each life, and the third is the first that follows another.
-        let may_have_seen = last.1 == Origin::Old
-            && last.0.life > 2
-            && (origin == Origin::Old
-                || latest.is_deleted()
-                || latest.born() < last.0.born().saturating_add(OLD_CLOCK_STEP));
+        let may_have_seen = last.0.life > 2
+            && match last.1 {
+                Origin::Old => {
+                    origin == Origin::Old
+                        || latest.is_deleted()
+                        || latest.born() < last.0.born().saturating_add(OLD_CLOCK_STEP)
+                }
+                // A line that began with such an insert has seen the same.
+                own => {
+                    own.root(last.0).is_none()
+                        && latest.birth != last.0.birth
+                        && (origin == Origin::Old || latest.is_deleted())
+                }
+            };
         let life = last.0.life.checked_add((last.0.life ^ latest.life) & 1);
         Some(match life.filter(|_| latest != last.0 && !may_have_seen) {
             Some(life) => (Name { life, ..latest }, origin),

@@ -104,7 +104,7 @@ impl Name {
 
 impl<V: Clone + Ord> RowState<V> {
     /// The write that puts these values in place of the row. The low byte of `tag` should be a hash of them, and
-    /// the rest a hash of the writer, which must have seen its own earlier inserts.
+    /// the rest a hash of the writer.
     #[must_use]
     pub fn insert(
         &self,

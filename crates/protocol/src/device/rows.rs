@@ -245,8 +245,13 @@ impl Device {
             (&mut self.rows, &self.record.outbox);
         let digests = BTreeSet::from_iter(&reply.overruled);
         for (place @ (table, key), writes) in unreflected {
+            // A declined call needs its reason, even if the application has replaced its insert.
+            let writes: Vec<_> = match reply.declined.is_empty() {
+                true => standing(writes).collect(),
+                false => writes.iter_mut().collect(),
+            };
             // One that is safe has arrived before.
-            for write in standing(writes).filter(|it| outbox.stage(it.id) == Stage::Saved) {
+            for write in writes.into_iter().filter(|it| outbox.stage(it.id) == Stage::Saved) {
                 let sent = RowWrite { table: *table, key: key.clone(), state: write.state.clone() };
                 if digests.contains(&sent.digest()) {
                     write.report(place, overruled, disk);
@@ -319,8 +324,13 @@ impl Device {
     pub(super) fn note_displaced_rows(&mut self, disk: &mut dyn Storage) {
         for RowWrite { table, key, state } in self.subscriptions.holder_mut().take_displaced_rows()
         {
+            let sent = self.holder().sent_row(table, &key);
+            // A download may remove a version before it adds the next.
+            if sent.is_present() && sent.birth() == state.birth() {
+                continue;
+            }
             let Some(own) = OwnInsert::take(table, &key, state.birth(), disk) else { continue };
-            let (fate, place) = (self.holder().sent_row(table, &key).fate_of(&state), (table, key));
+            let (fate, place) = (sent.fate_of(&state), (table, key));
             let mut later = self.rows.unreflected.get(&place).into_iter().flatten();
             if fate == Fate::Overruled && later.all(|it| it.state.is_update()) {
                 let (id, at) = (WriteId(own.write.0), own.write.1);

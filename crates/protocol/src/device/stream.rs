@@ -195,6 +195,8 @@ impl Stream {
             && let Ok(mut page) = self.page_at(disk, self.folded)
             && page.blank_through(self.folded, chosen)
         {
+            // A store's second copy only grows, until an entry is deleted.
+            disk.delete(&self.page_key(self.folded));
             disk.put(&self.page_key(self.folded), &page.encode());
         }
     }

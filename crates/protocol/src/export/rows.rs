@@ -22,6 +22,8 @@ pub struct RowsRequest {
 pub struct RowsPage {
     /// Names the cluster's last restore.
     pub restoration: u64,
+    /// The edge reaches every other, so no side of a split has further rows.
+    pub is_whole: bool,
     /// The edge has no rows of the days that this closes.
     pub calendar: Calendar,
     /// Each is an [encoded](RowWrite::encode) state.

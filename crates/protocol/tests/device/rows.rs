@@ -246,6 +246,20 @@ fn a_later_insert_stands_behind_any_number_of_saves_that_have_not_seen_it_and_an
 }
 
 #[test]
+fn an_insert_that_others_have_updated_is_reported_when_it_loses_after_its_sync() {
+    let (mut cluster, mut ada, mut bo) = two_with_a_form();
+    ada.edit(2000, insert(2, "first"));
+    ada.catch_up(&mut cluster, 0);
+    cluster.edit(0, finish(2));
+    ada.catch_up(&mut cluster, 0);
+    ada.update(APP.clone());
+    bo.edit(3000, insert(2, "second"));
+    bo.catch_up(&mut cluster, 0);
+    ada.catch_up(&mut cluster, 0);
+    assert_eq!([ada.overruled(), bo.overruled()], ["insert red 2 first true", ""]);
+}
+
+#[test]
 fn a_thousand_writers_of_one_key_lose_nothing_in_silence() {
     let (mut cluster, _, mut bo) = two_with_a_form();
     bo.edit(5000, insert(2, "wanted"));
@@ -383,7 +397,7 @@ fn a_prepared_write_brings_nothing_but_itself_and_is_reported_if_it_comes_too_la
         }
     };
     let commit = |cluster: &mut Cluster, stamp: &driftwood_protocol::Stamp| {
-        let overruled = cluster.edge(0).count_overruled(stamp);
+        let overruled = cluster.edge(0).count_overruled(stamp).unwrap();
         cluster.try_ask(0, Request::Commit(stamp.clone(), Durability::Safe)).unwrap();
         overruled
     };
@@ -416,6 +430,16 @@ fn a_like_insert_of_the_same_moment_is_not_taken_for_a_retry() {
     for row in forms.map(|it| format!("red {it} same")) {
         assert!(shown.contains(&row) != lost.contains(&row), "{row} in {shown} and {lost}");
     }
+
+    let (mut cluster, ..) = two_with_a_form();
+    cluster.cut_off.insert(2);
+    for (seat, edit) in [(0, insert(3, "same")), (0, delete(3)), (2, insert(3, "same"))] {
+        cluster.edge_mut(seat).set_time(5000 + u64::from(seat / 2));
+        let caller = Caller::new("ops", "operator");
+        let request = Request::Write(caller, vec![Write::Table(edit)], Durability::Saved);
+        cluster.try_ask(seat, request).unwrap();
+    }
+    assert_eq!(cluster.settled("forms"), "red 1 leak false; red 3 same false");
 }
 
 #[test]
@@ -579,7 +603,7 @@ fn rows_of_64_kb_go_through_and_small_edits_of_many_are_joined_later() {
     ada.drain(&mut cluster, 0);
     ada.try_edit(0, &Vec::from_iter((0..70).map(|form| set_note(form, "short")))).unwrap();
     ada.catch_up(&mut cluster, 0);
-    assert_eq!(cluster.edge(0).replica().contested_rows().len(), 70);
+    assert_eq!(cluster.edge(0).replica().contested_rows().len(), 39);
     assert_eq!(cluster.settled("forms"), ada.shows("forms"));
     assert!(cluster.edge(1).replica().catalog().row_bytes(id("forms"), &red(69)) < 100);
 }

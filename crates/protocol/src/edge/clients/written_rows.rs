@@ -97,16 +97,23 @@ fn least_stored_bytes(row: &RowState<Value>) -> usize {
 }
 
 impl Edge {
-    /// How many rows of device tables `stamp` would write to no effect, if it were committed now.
-    pub fn count_overruled(&self, stamp: &Stamp) -> u64 {
+    /// How many rows of device tables `stamp` would write to no effect, if it were committed now. `None` if it
+    /// updates an insert that may yet come, which only its commit will tell.
+    pub fn count_overruled(&self, stamp: &Stamp) -> Option<u64> {
         let edits = &self.state.edits;
-        let Some(Ok(edit)) = stamp.edit.as_ref().map(|it| edits.decode(it)) else { return 0 };
-        // The winner may have seen an earlier commit.
-        let least = if edits.seen().covers(edit.seen()) { Fate::Overruled } else { Fate::Beaten };
-        let is_overruled = |RowWrite { table, key, state }: &RowWrite| {
-            let row = edits.latest.catalog().row_state(*table, key);
-            row.has(state) && row.fate_of(state) >= least
+        let Some(Ok(edit)) = stamp.edit.as_ref().map(|it| edits.decode(it)) else { return Some(0) };
+        let is_committed = edits.seen().covers(edit.seen());
+        let count = |RowWrite { table, key, state }: RowWrite| {
+            let row = edits.latest.catalog().row_state(table, &key).joined(&state);
+            match row.fate_of(&state) {
+                Fate::Stands | Fate::Replaced => Some(0),
+                Fate::Waits => is_committed.then_some(1),
+                // The winner may have seen an earlier commit.
+                Fate::Beaten => Some(u64::from(!is_committed)),
+                Fate::Overruled => Some(1),
+            }
         };
-        edit.row_writes(&edits.vocabulary).filter(is_overruled).count() as u64
+        let is_open = |it: &RowWrite| !edits.latest.has_closed(it.table, &it.key);
+        edit.row_writes(&edits.vocabulary).filter(is_open).map(count).sum()
     }
 }

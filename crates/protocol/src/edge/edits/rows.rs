@@ -76,18 +76,21 @@ impl Edits {
             }
         }
         let catalog = self.latest.catalog();
-        let bytes: usize = by_key.keys().map(|(table, key)| catalog.row_bytes(*table, key)).sum();
-        // Small writes to many large rows stand beside those rows' versions, until a sweep.
-        let rewrites = bytes <= EDIT_BYTES;
-        let edits = Vec::from_iter(by_key.into_iter().map(|((table, key), writes)| {
-            if rewrites {
-                return self.merged_row(table, key, &writes).as_version();
+        let mut by_size = Vec::from_iter(by_key);
+        by_size.sort_by_cached_key(|((table, key), _)| catalog.row_bytes(*table, key));
+        // Writes to the largest of many rows stand beside those rows' versions, until a sweep.
+        let (mut rewritten, mut beside, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for ((table, key), writes) in by_size {
+            bytes += catalog.row_bytes(table, &key);
+            if bytes <= EDIT_BYTES {
+                rewritten.push(self.merged_row(table, key, &writes).as_version());
+            } else {
+                let mut state = RowState::default();
+                state.absorb(&writes);
+                beside.push(RowWrite { table, key, state }.as_version());
             }
-            let mut state = RowState::default();
-            state.absorb(&writes);
-            RowWrite { table, key, state }.as_version()
-        }));
-        self.draft_versions(&edits, rewrites)
+        }
+        self.draft_versions(&rewritten, &beside)
     }
 
     /// Adds `versions` of updates to `delta`, in place of none. Returns the versions that they rest on.
@@ -128,23 +131,32 @@ impl Edits {
             } else if self.latest.has_closed(table, &key) {
                 edits.push(Edit::Delete { table: table.versions(), key });
             } else {
-                bytes += self.latest.catalog().row_bytes(table, &key);
+                // The removal of each version joins those that are left.
+                let count = self.latest.catalog().table(table.versions()).get(&key).count();
+                bytes +=
+                    self.latest.catalog().row_bytes(table, &key) * count.div_ceil(VERSIONS_MAX);
                 edits.push(self.merged_row(table, key, &[]).as_version());
             }
         }
-        if !edits.is_empty()
-            && let Some((edit, bytes)) = self.draft_versions(&edits, true)
-        {
+        if let Some((edit, bytes)) = self.draft_versions(&edits, &[]) {
             io.note("rows_swept");
             self.commit(edit, bytes, &DotSet::new(), io);
         }
     }
 
-    fn draft_versions(&mut self, edits: &[Edit], replaces: bool) -> Option<(Catalog, Bytes)> {
-        let base = if replaces { self.latest.catalog() } else { &Catalog::default() };
-        let edit = self.rows.author.write(&self.vocabulary, base, edits);
-        let edit = edit.expect("the keys have been checked");
-        (!edits.is_empty()).then(|| (stored::encode(&edit), edit)).map(|(bytes, it)| (it, bytes))
+    /// An edit whose `edits` replace their keys' versions, and whose others stand `beside` theirs.
+    fn draft_versions(&mut self, edits: &[Edit], beside: &[Edit]) -> Option<(Catalog, Bytes)> {
+        let mut drafts = [(self.latest.catalog(), edits), (&Catalog::default(), beside)]
+            .map(|(base, edits)| {
+                let draft = || self.rows.author.write(&self.vocabulary, base, edits);
+                (!edits.is_empty()).then(draft).map(|it| it.expect("the keys have been checked"))
+            })
+            .into_iter()
+            .flatten();
+        let mut edit = drafts.next()?;
+        drafts.for_each(|it| _ = edit.merge(&it));
+        let bytes = stored::encode(&edit);
+        Some((edit, bytes))
     }
 
     /// The log and the checkpoint hold values that have been overwritten since, and a quiet edge would keep them.
@@ -205,6 +217,7 @@ impl Edge {
         }
         let charter = &self.state.amendments.charter;
         let calendar = Calendar { today: None, agreed: charter.date };
-        Some(RowsPage { restoration: charter.restoration, calendar, rows })
+        let is_whole = self.state.edits.unsettled.reaches_every_edge;
+        Some(RowsPage { restoration: charter.restoration, is_whole, calendar, rows })
     }
 }
