@@ -4,7 +4,7 @@ One file for each key decision: the problem, the options with their numbers, the
 design](starting-design.md) is the document that the project began from, and `models/` has its models. Entries say which of its choices they confirm or overturn, and one that is overturned says so at its top.
 A few entries name commits of branches that were squashed, which are no longer in the history.
 
-[open-bugs-by-number](open-bugs-by-number.md) says where each reviewed bug stands. [release-c662031f](release-c662031f.md) has the notes of that release.
+[open-bugs-by-number](open-bugs-by-number.md) says where each reviewed bug stands, and [checks-after-cd8b256e](checks-after-cd8b256e.md) what the latest checks found. [release-c662031f](release-c662031f.md) has the notes of that release.
 
 **What is merged and derived**
 - [reading](reading.md): what we take from Lasp, delta CRDTs and dotted version vectors

@@ -1,4 +1,56 @@
-# The reviewed bugs, one by one
+# The bugs, one by one
+
+## After `cd8b256e`
+
+Independent checks of `cd8b256e` found 105 cases, and listed the known bugs as K1 to K173. [The known issues](../docs/known-issues.md) describe what is open, and [the checks since](checks-after-cd8b256e.md) what was found in the fixes.
+
+### The cases
+
+Each is in `faults/cases/`, but for `export-ignores-later-writes-to-rows-after-a-restore`, which is `export-drops-rows-written-after-a-restore`. All 51 of rank 1 pass. None of the open ones was tried.
+
+| Area | Pass | Open, as expected failures |
+|---|---|---|
+| Calls and counts | 7 of 8 | `writes-with-an-edit-and-an-add-take-current-from-all` |
+| Current, among many edges | 7 of 7 |  |
+| Rows that devices write | 16 of 16 |  |
+| Views on a device | 16 of 16 |  |
+| Devices and SDKs | 23 of 23 |  |
+| Guards and bounds | 15 of 15 |  |
+| Operating and connectors | 15 of 20 | `doubts-omit-what-a-restored-keeper-has-folded`, `export-loses-a-delete-that-row-security-forbids`, `rival-table-empties-its-export-in-silence`, `rival-columns-stop-the-whole-export-for-good`, `exported-device-table-refuses-a-write-of-one-megabyte` |
+
+Some pass with less than a whole cure. A closed day's rows still leave a device's view slowly. Old rows still show `NULL` under a new computed default, which `apply` now says. Rust still converts NaN to `NULL`. An application of `cd8b256e` still fails after a restore is thrown away.
+`late-edge-passes-for-silent-while-the-cluster-heals` and `retries-keep-a-large-cluster-from-being-current` also passed once before their fixes, so they do not show their bugs every time. A simulator script and `phones-retry-at-edges-that-are-all-stale` do.
+
+### The known bugs
+
+| State | Numbers |
+|---|---|
+| Fixed | K1, K3, K4, K6, K22, K73, K77, K78, K98, K151 to K155 but for K153, K163 to K165. Of those, K4, K6, K77, K78, K98 and the console's were fixed in `2645536c`. |
+| Fixed in part | K2 (devices that hold the row), K5 (a device's insert), K8, K99 (rows), K113 (long SQL files), K167 (no false "current" in 900 histories of each kind; one other failure) |
+| Better at 24 to 150 edges, and not run at 300 or 1,000 | K34, K36, K168, K171, K172 |
+| Features, which were taken out | K153, the console's choice of slices. K169, compound tallies. |
+| Open, with an expected failure | K11, K14, K15, K23 to K27, K31, K45, K51 to K55, K58, K59, K62 to K65, K68, K74 to K76, K79, K81 to K83, K85, K86, K92, K94, K97, K101 to K103, K105, K117, K119, K120, K128, K135 to K137, K139, K140, K144, K146 to K148, K150, K166 |
+| Open, with no test | All the others: K7, K9, K10, K12, K13, K16 to K21, K28 to K30, K32, K33, K35, K37 to K44, K46 to K50, K56, K57, K60, K61, K66, K67, K69 to K72, K80, K84, K87 to K91, K93, K95, K96, K100, K104, K106 to K112, K114 to K116, K118, K121 to K127, K129 to K134, K138, K141 to K143, K145, K149, K156 to K162 |
+
+K170, the "other" wrong answers, were four: a closed day's row that expires while its call's adds count; an import's empty token; and 16 stale answers among 1,000 edges, which are all open; and an `APPROX_DISTINCT` count that an import took for one text, which went with that type.
+K173, the two weaker promises, were that first one, and a compound tally's values that showed apart.
+
+### What was tried
+
+Of the open ones, only these were tried at all.
+
+| Bug | What |
+|---|---|
+| K147 | A file must mean the same to every release, and a device knows its file by a digest. So a longer default must be written into the text, by the user or by `apply`. To demand it of the user refuses files that follow the manual of `cd8b256e`. To have `apply` write it makes the cluster's file differ from the application's. Neither was built. |
+| K11 to K13 | The seven designs were read again, and none was built. |
+| K18 | Not reproduced apart from the first stop: a lone edge notices, and one with mates loses only what it alone had saved. |
+| K23 | It shows only for local tables. Unsent adds survived six kinds of overwrite. |
+| K65 | An insert at a wiped edge would lose to the older row in silence. |
+| K97 | To retire a pack at each removal needs a measurement under load. |
+| K100 | The phrase that would allow such a grant is not in a file's digest, so to add it would change nothing. |
+| K127 | One run with four million phones ended as overloaded, with no damage. That settles nothing. |
+
+## After `c662031f`
 
 An independent review of `c662031f` split its known issues into 94 bugs, and added 18 cases. This is where each stands. The linked entries have the tests, the options and what was tried.
 
@@ -23,7 +75,7 @@ A third check recorded 24 histories of three to seven edges, on seeds chosen bef
 A fourth check recorded 35 histories of three to twelve edges, eight of them rolling upgrades, and played about 50 directed runs. It saw no panic, doubling or backward read. It found six bugs, which `c662031f` has too, and each has its case. [The known issues](../docs/known-issues.md) say which are open:
 one loss on a restored phone, which is now fixed, one sync that is falsely current, two of order, and two of rights. It ran before the last changes to "current", to healings and to restores, and left out browsers, connectors, slices and days.
 
-## Which are forced
+### Which are forced
 
 An independent check read the documents, and looked for one behaviour that is right in both histories.
 
@@ -36,7 +88,7 @@ An independent check read the documents, and looked for one behaviour that is ri
 | 66, a running clone | Not forced: each write could have a random name, on three keepers for good. It is listed as a choice, and 67 as a known issue |
 | 74 | Forced for what is left of it on edges |
 
-## The branch that was lost
+### The branch that was lost
 
 An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is gone. Only its cases' names survive.
 
@@ -46,7 +98,7 @@ An earlier branch, `next`, failed CI on `deep-overload-finishes-no-sync`, and is
 | `stamp-from-across-a-split-hides-earlier-adds`, `stamp-from-away-edges-hides-the-majoritys-adds` | Within the restated promise, which `scripts::sides` judges |
 | `blind-insert-undoes-an-old-games-remove`, `two-dead-edges-take-current-from-the-others`, `probe-that-grows-suspends-another-view`, `restore-of-one-edge-trusts-an-old-machine` | Regressions of that branch alone |
 
-## Tests that are still owed
+### Tests that are still owed
 
 - Under faults, a sync that ends with a busy edge's stale list still shortens a load's waits. No test doctors a run of `load` so that its edges are not current or disagree: only `attach check` has those.
 - A check suspects that an early `stop-waiting` after `restore --all` leaves edges not current, where waiting would not.
@@ -70,9 +122,9 @@ Reviews of the latest changes left these:
 - Of four tests that were replaced, a review found two stricter and one as strict. `an_insert_stands_until_a_write_has_seen_it` is stricter but for one corner: it excuses an insert behind 32 later ones, which is a known issue.
 - Many of the new tests of speed and of slow edges were never seen to fail.
 
-## Written, and not merged
+### Written, and not merged
 
-These commits are in the history, with none of their changes. None has passed CI.
+`8fa62761`, `d9c78979` and `0157c0f0` are in the history, with none of their changes. The others were lost with the commits of the work that `2645536c` holds in one piece. None has passed CI.
 
 | Commit | What | State |
 |---|---|---|
@@ -83,6 +135,6 @@ These commits are in the history, with none of their changes. None has passed CI
 | `d9c78979` | A phone ends a sync after 5 s if only a healing could make it current | It would end syncs early in quiet clusters too. Its test was never run |
 | `0157c0f0` | mimalloc for edges | [0 to 12% faster, for 7 to 33 MB](ticks.md) |
 
-## The last runs of CI
+### The last runs of CI
 
 `a7c6fa26` passed, and only documents have changed since. `0516b575` had passed in 16 min 15 s on 29 cores, with dependencies built. Two runs before it failed. The first did on a link in a comment, a flipped bit that read as storage version 12, and a backup's log that had grown. The second did on two simulated scripts, and one change was taken out for each. [The last check](last-check.md#this-release) followed.
