@@ -1,6 +1,6 @@
 # The checks of the first fixes after `cd8b256e`
 
-All were made by models that had not written the change, on real programs. Each find has its case, but for four that repeat another's.
+All were made by models that had not written the change, on real programs. Each find has its case, but for three that repeat another's.
 
 | Check | Of | Finds | Of those, caused by the change |
 |---|---|---|---|
