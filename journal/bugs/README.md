@@ -347,3 +347,4 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An application of `c662031f` was current on a view that it could not compile](old-game-was-current-on-its-own-definition.md)
 - [Lesser faults of tables that devices write](rows-lesser-faults.md)
 - [Users' names met the exporter's own](users-names-met-the-exporters.md)
+- [One like value hid that an update was overruled](like-value-hid-an-overruled-update.md)

@@ -9,7 +9,7 @@ use crate::Lattice;
 /// What has become of a write. A later variant is worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fate {
-    /// The row is as the write wanted it, or for an update, one of its columns is.
+    /// The row is as the write wanted it, or for an update, one of its own cells shows.
     Stands,
     /// A write that had seen it has replaced it.
     Replaced,
@@ -50,9 +50,14 @@ impl<V: Clone + Ord> RowState<V> {
         let mut shows =
             write.values().map(|(id, it)| cells.get(&id).is_some_and(|own| own.1 == *it));
         let Some((name, own_origin)) = write.shown() else {
+            // A form repeats the values that it has not changed, so one like value says nothing.
+            let is_of_row =
+                write.parts.keys().any(|it| it.birth.is_none() || it.birth == row.birth);
+            let has_won =
+                is_of_row && write.cells().iter().any(|(id, it)| cells.get(id) == Some(it));
             return match () {
                 () if write.parts.keys().any(|&name| self.is_awaited(name)) => Fate::Waits,
-                () if shows.any(|it| it) => Fate::Stands,
+                () if has_won || shows.all(|it| it) => Fate::Stands,
                 () => Fate::Beaten,
             };
         };
