@@ -348,3 +348,4 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Lesser faults of tables that devices write](rows-lesser-faults.md)
 - [Users' names met the exporter's own](users-names-met-the-exporters.md)
 - [One like value hid that an update was overruled](like-value-hid-an-overruled-update.md)
+- [A lost reply hid that a later update was overruled](lost-reply-hid-an-overruled-update.md)

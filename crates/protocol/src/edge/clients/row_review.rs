@@ -67,6 +67,16 @@ fn by_key(updates: &Updates, edits: &Edits) -> BTreeMap<(RelationId, Key), Vec<(
     by_key
 }
 
+/// For each cell, how many updates come before the first that names it.
+fn first_places(updates: &Updates) -> Vec<u64> {
+    let (mut places, mut next) = (vec![updates.len() as u64; updates.cells().len()], 0);
+    updates.each(0..updates.len(), |cell, _| {
+        places[cell] = places[cell].min(next);
+        next += 1;
+    });
+    places
+}
+
 impl RowReview {
     /// Of the checked `updates` of the batch `id`.
     pub fn of(id: BatchId, updates: &Updates, state: &State) -> Self {
@@ -77,9 +87,11 @@ impl RowReview {
         }
         let counted = state.ledgers.standing(id, false).map(|it| it.applied.run());
         let is_known = state.ledgers.holds(id) || counted.is_some_and(|it| it.covers(id.run()));
-        let may_repeat = is_known
-            || state.ledgers.holds_part_of(id)
-            || counted.is_some_and(|it| !it.within(id.run()).is_empty());
+        let last_counted = counted.map(|it| it.within(id.run())).filter(|it| !it.is_empty());
+        let last_come = state.ledgers.last_held_of(id).max(last_counted.map(|it| it.last));
+        let starts = first_places(updates);
+        // A write has been sent before if it, or a later one of the batch, has come before.
+        let may_repeat = |cell: usize| is_known || Some(id.after + starts[cell]) < last_come;
         let (mut objections, mut overruled) =
             (vec![Objection::None; updates.cells().len()], vec![]);
         for ((table, key), writes) in by_key {
@@ -99,7 +111,7 @@ impl RowReview {
                 let is_ahead = |it: &RowState<_>| {
                     state.unix_ms.is_some_and(|now| it.time() > now + CLOCK_SLACK_MS)
                 };
-                let is_plausible = may_repeat && (!is_ahead(row) || is_ahead(&write.state));
+                let is_plausible = may_repeat(*place) && (!is_ahead(row) || is_ahead(&write.state));
                 if fate == Fate::Overruled || fate == Fate::Beaten && !is_plausible {
                     overruled.push((*place, write.digest()));
                 }

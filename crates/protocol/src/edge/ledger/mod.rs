@@ -220,7 +220,13 @@ impl Ledgers {
 
     /// Whether it holds a batch with any of these stamps.
     pub fn holds_part_of(&self, id: BatchId) -> bool {
-        self.pending.overlapping(id).any(|(held, _)| !held.run().within(id.run()).is_empty())
+        self.last_held_of(id).is_some()
+    }
+
+    /// The last of these stamps that is in a batch that it holds.
+    pub fn last_held_of(&self, id: BatchId) -> Option<u64> {
+        let shared = self.pending.overlapping(id).map(|(held, _)| held.run().within(id.run()));
+        shared.filter(|it| !it.is_empty()).map(|it| it.last).max()
     }
 
     /// The SQL files have changed.
