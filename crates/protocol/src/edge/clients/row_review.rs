@@ -115,7 +115,10 @@ impl RowReview {
                 if fate == Fate::Overruled || fate == Fate::Beaten && !is_plausible {
                     overruled.push((*place, write.digest()));
                 }
-                if fate == Fate::Overruled && write.state.is_present() && !write.state.is_old() {
+                // No winner has seen a write that comes for the first time.
+                let is_unseen =
+                    fate == Fate::Overruled || fate == Fate::Beaten && !may_repeat(*place);
+                if is_unseen && write.state.is_present() && !write.state.is_old() {
                     objections[*place] = match is_everywhere() {
                         true => Objection::OverruledEverywhere,
                         false => Objection::Overruled,
