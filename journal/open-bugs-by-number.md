@@ -26,7 +26,7 @@ Some pass with less than a whole cure. A closed day's rows still leave a device'
 | State | Numbers |
 |---|---|
 | Fixed | K1, K3, K4, K6, K22, K73, K77, K78, K98, K151 to K155 but for K153, K163 to K165. Of those, K4, K6, K77, K78, K98 and the console's were fixed in `2645536c`. |
-| Fixed in part | K2 (devices that hold the row), K5 (a device's insert), K8, K99 (rows), K113 (long SQL files), K167 (no false "current" in 900 histories of each kind; one other failure) |
+| Fixed in part | K2 (devices that hold the row, unless the winner has saved it again), K5 (a device's insert), K8, K99 (rows), K113 (long SQL files), K167 (no false "current" in 900 histories of each kind; one other failure) |
 | Better at 24 to 150 edges, and not run at 300 or 1,000 | K34, K36, K168, K171, K172 |
 | Features, which were taken out | K153, the console's choice of slices. K169, compound tallies. |
 | Open, with an expected failure | K11, K14, K15, K23 to K27, K31, K45, K51 to K55, K58, K59, K62 to K65, K68, K74 to K76, K79, K81 to K83, K85, K86, K92, K94, K97, K101 to K103, K105, K117, K119, K120, K128, K135 to K137, K139, K140, K144, K146 to K148, K150, K166 |
@@ -41,6 +41,7 @@ Of the open ones, only these were tried at all.
 
 | Bug | What |
 |---|---|
+| K2 | A row keeps only its parent and the root of its line, which are the same whether or not a rival had seen the insert. To report every insert that is beaten would be false after any two saves. |
 | K147 | A file must mean the same to every release, and a device knows its file by a digest. So a longer default must be written into the text, by the user or by `apply`. To demand it of the user refuses files that follow the manual of `cd8b256e`. To have `apply` write it makes the cluster's file differ from the application's. Neither was built. |
 | K11 to K13 | The seven designs were read again, and none was built. |
 | K18 | Not reproduced apart from the first stop: a lone edge notices, and one with mates loses only what it alone had saved. |
