@@ -350,3 +350,4 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [One like value hid that an update was overruled](like-value-hid-an-overruled-update.md)
 - [A lost reply hid that a later update was overruled](lost-reply-hid-an-overruled-update.md)
 - [A sale behind two saves still counted its stock](sale-behind-two-saves-counted-its-stock.md)
+- [One refused row had every large row sifted](sifting-took-every-large-row.md)

@@ -37,22 +37,33 @@ pub fn merge_or_keep(database: &mut Connection, tally: &Relation, rows: &[Cells]
         let columns = Vec::from_iter(columns.iter().map(|it| it as &(dyn ToSql + Sync)));
         database.execute(&upsert, &columns)
     };
-    database.batch_execute("SAVEPOINT merging")?;
-    match merge(database, rows) {
-        Ok(_) => database.batch_execute("RELEASE merging"),
-        Err(error) if may_be_refusal(&error) => {
-            database.batch_execute("ROLLBACK TO merging; RELEASE merging")?;
-            // What fails without any row, as for want of a grant, is no row's fault.
-            merge(database, &[])?;
-            // Sifting is thousands of statements in one. If cancelled, it would be so at every try.
-            database.batch_execute("SET LOCAL statement_timeout = 0")?;
-            let bytes = |row: &Cells| row.iter().flatten().map(String::len).sum::<usize>();
-            let widest = rows.iter().map(bytes).max().unwrap_or(0);
-            let count = (SIFTED_BYTES_MAX / widest.max(1)).clamp(1, SIFTED_AT_ONCE);
-            rows.chunks(count).try_for_each(|it| database.batch_execute(&sift(tally, it)?))
+    let merges_whole = |database: &mut Connection, rows: &[Cells]| {
+        database.batch_execute("SAVEPOINT merging")?;
+        match merge(database, rows) {
+            Ok(_) => database.batch_execute("RELEASE merging").map(|()| true),
+            Err(error) if may_be_refusal(&error) => {
+                database.batch_execute("ROLLBACK TO merging; RELEASE merging").map(|()| false)
+            }
+            Err(error) => Err(error),
         }
-        Err(error) => Err(error),
+    };
+    if merges_whole(database, rows)? {
+        return Ok(());
     }
+    // What fails without any row, as for want of a grant, is no row's fault.
+    merge(database, &[])?;
+    // Sifting is thousands of statements in one. If cancelled, it would be so at every try.
+    database.batch_execute("SET LOCAL statement_timeout = 0")?;
+    let bytes = |row: &Cells| row.iter().flatten().map(String::len).sum::<usize>();
+    let widest = rows.iter().map(bytes).max().unwrap_or(0);
+    let count = (SIFTED_BYTES_MAX / widest.max(1)).clamp(1, SIFTED_AT_ONCE);
+    for part in rows.chunks(count) {
+        // To sift costs far more than to merge, and as a rule most parts have no row that is refused.
+        if part.len() == rows.len() || !merges_whole(database, part)? {
+            database.batch_execute(&sift(tally, part)?)?;
+        }
+    }
+    Ok(())
 }
 
 /// Tries the rows that have waited longest since their last try.
