@@ -6,12 +6,12 @@ Independent checks of `cd8b256e` found 105 cases, and listed the known bugs as K
 
 ### The cases
 
-Each is in `faults/cases/`, but for `export-ignores-later-writes-to-rows-after-a-restore`, which is `export-drops-rows-written-after-a-restore`. All 51 of rank 1 pass. None of the open ones was tried.
+Each is in `faults/cases/`, but for `export-ignores-later-writes-to-rows-after-a-restore`, which is `export-drops-rows-written-after-a-restore`. Of the 51 of rank 1, 50 pass. `retries-keep-a-large-cluster-from-being-current` passed in three runs of four: it failed when its 150 edges used 2.8 of their three cores before the fault, where the story has 2. So that bug is only eased, and the case is listed as a race, with its load and limits unchanged. A machine that is too slow even before the fault now fails it, where that was an error. None of the other open ones was tried.
 
 | Area | Pass | Open, as expected failures |
 |---|---|---|
 | Calls and counts | 7 of 8 | `writes-with-an-edit-and-an-add-take-current-from-all` |
-| Current, among many edges | 7 of 7 |  |
+| Current, among many edges | 6 of 7 | `retries-keep-a-large-cluster-from-being-current`, as a race |
 | Rows that devices write | 16 of 16 |  |
 | Views on a device | 16 of 16 |  |
 | Devices and SDKs | 23 of 23 |  |
