@@ -22,3 +22,5 @@ Each row but the last four has a script in `sim/src/scripts/watermarks.rs`.
 
 **Two cases depended on the machine.** The slow keeper's cap rested on one write, which could overtake the backlog. It now rests on all 400.
 The retries showed only where 150 edges nearly filled three cores. `phones-retry-at-edges-that-are-all-stale` stands beside that case, and counts them among three edges. It and the slow keeper's fail on `cd8b256e`.
+
+The retries are only eased: [their case has since failed once](../open-bugs-by-number.md#the-cases), on nearly full cores.
