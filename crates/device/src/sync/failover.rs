@@ -77,6 +77,14 @@ pub fn first_connection_limit(silence: Duration, least: Duration) -> Duration {
     silence.saturating_sub(least / 2)
 }
 
+/// How long such an attempt waits for the first bytes of TLS, once TCP has `connected_in` a part of its `limit`.
+///
+/// The kernel answers for an edge that has hung. So this shows the link's round trip, and what comes on top
+/// is only the edge's own wait for admission.
+pub fn first_answer_limit(limit: Duration, connected_in: Duration) -> Duration {
+    limit.mul_f64(0.6).saturating_add(connected_in)
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;

@@ -19,7 +19,7 @@ mod sources;
 
 pub use backoff::Backoff;
 pub use edges::WrongUrl;
-pub use failover::{Failover, Reached, first_connection_limit};
+pub use failover::{Failover, Reached, first_answer_limit, first_connection_limit};
 pub use network::{Network, Platform};
 pub use report::{SyncProgress, SyncReport};
 pub use retry::{Retry, Schedule};

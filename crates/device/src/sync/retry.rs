@@ -11,7 +11,8 @@ use super::Backoff;
 pub struct Retry {
     /// How long an edge may say nothing before another is tried, at first. It grows by half after each
     /// attempt that timed out, up to 30 s, and shrinks again on a quick link. Uploads are given more.
-    /// A sync's first connection is given half of this less, if there is another edge to try.
+    /// A sync's first connection is given half of this less, if there is another edge to try. On a quick
+    /// link it is given less still.
     pub silence: Duration,
     /// The wait after the first failure of a sync. It doubles with each one that got no further.
     pub backoff_first: Duration,

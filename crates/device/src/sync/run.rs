@@ -254,7 +254,8 @@ impl<'a, S: Shell> Run<'a, S> {
         let is_hurried =
             retry.patience > silence.allowed() && lock(edges).has_another_ready(began, edge);
         let outcome = self.attempt(edge, is_hurried.then_some(limit)).await;
-        let was_silent = self.shell.traffic().bytes_down == 0 && self.shell.now() - began >= limit;
+        let was_silent = self.shell.traffic().bytes_down == 0
+            && self.shell.now() - began >= super::first_answer_limit(limit, Duration::ZERO);
         if is_hurried && was_silent && !is_second_chance {
             lock(edges).grant_second_chance(edge);
         }

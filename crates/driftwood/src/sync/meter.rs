@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use driftwood_device::sync::{SLOW_LINK_BYTES_PER_S, Traffic, Waits};
+use driftwood_device::sync::{SLOW_LINK_BYTES_PER_S, Traffic, Waits, first_answer_limit};
 use ureq::Error;
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, Either, NextTimeout, Transport,
@@ -28,6 +28,8 @@ pub(super) struct Metered<T> {
     /// about that: TLS sends some unasked.
     carried_at: Instant,
     is_sending: bool,
+    /// Until the first read, if the handshakes have been given less than the usual silence: how much.
+    hurried_to: Option<Duration>,
 }
 
 impl Meter {
@@ -59,6 +61,8 @@ impl<T: Transport> Connector<T> for Meter {
         details: &ConnectionDetails,
         inner: Option<T>,
     ) -> Result<Option<Self::Out>, Error> {
+        let timeouts = details.config.timeouts();
+        let hurried_to = timeouts.connect.filter(|&it| Some(it) < timeouts.per_read);
         // A tunnel runs inside the connection to the proxy, which has been through here already.
         Ok(inner.map(|transport| match details.config.proxy() {
             Some(_) => Either::A(transport),
@@ -67,6 +71,7 @@ impl<T: Transport> Connector<T> for Meter {
                 meter: self.clone(),
                 carried_at: Instant::now(),
                 is_sending: false,
+                hurried_to,
             }),
         }))
     }
@@ -97,9 +102,13 @@ impl<T: Transport> Transport for Metered<T> {
         Ok(())
     }
 
-    fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, Error> {
+    fn await_input(&mut self, mut timeout: NextTimeout) -> Result<bool, Error> {
         if self.meter.has_ended.load(Relaxed) {
             return Err(Error::ConnectionFailed);
+        }
+        if let Some(limit) = self.hurried_to.take() {
+            let connected_in = limit.saturating_sub(*timeout.after);
+            timeout.after = first_answer_limit(limit, connected_in).min(*timeout.after).into();
         }
         let before = self.buffers().input().len();
         let began = Instant::now();

@@ -161,6 +161,9 @@ impl Driver {
             let first_request = self.shell.next_request;
             let (began, flow) = self.handle_group();
             self.hear_rules();
+            for peer in self.shell.outbox.broken_links() {
+                self.edge.note_broken_link(self.shell.now(), peer);
+            }
             self.shell.tell_date(&mut self.edge);
             let sync_arrivals = self.take_requests();
             self.shell.found_if_allowed(&mut self.edge);

@@ -18,8 +18,8 @@ use tokio::{
 
 use crate::{driver::Inbox, socket::within};
 
-/// Devices give up after 2 s of silence, and do better at another edge well before that.
-const WAIT_LIMIT: Duration = Duration::from_millis(750);
+/// A device's first attempt goes to another edge after 600 ms, and a turn that came later would be wasted.
+const WAIT_LIMIT: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// Turns may be taken this far ahead of their time, since timers are coarse.
 const TURNS_AHEAD: Duration = Duration::from_millis(100);

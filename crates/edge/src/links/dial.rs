@@ -1,6 +1,11 @@
 //! The sending end of a link: a bounded queue, and a connection that is dialled on demand.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use driftwood_dial::Names;
@@ -39,6 +44,7 @@ pub(crate) struct Outbox {
     runtime: Handle,
     queues: BTreeMap<EdgeId, (UnboundedSender<Queued>, Budget)>,
     budget: Budget,
+    breaks: (mpsc::Sender<EdgeId>, mpsc::Receiver<EdgeId>),
 }
 
 /// A message that has room in its queue.
@@ -55,11 +61,19 @@ struct Dialler {
     links: Arc<Links>,
     to: EdgeId,
     queue: UnboundedReceiver<Queued>,
+    breaks: mpsc::Sender<EdgeId>,
 }
 
 impl Outbox {
     pub fn new(links: Arc<Links>, runtime: Handle) -> Self {
-        Self { links, runtime, queues: BTreeMap::new(), budget: Budget::new(ALL_QUEUES_BYTES) }
+        let (budget, breaks) = (Budget::new(ALL_QUEUES_BYTES), mpsc::channel());
+        Self { links, runtime, queues: BTreeMap::new(), budget, breaks }
+    }
+
+    /// The edges whose connections have failed since the last call. That wakes nobody: a core that
+    /// waits for an answer has a timer running.
+    pub fn broken_links(&self) -> impl Iterator<Item = EdgeId> {
+        self.breaks.1.try_iter()
     }
 
     pub fn directory(&self) -> &Directory {
@@ -84,7 +98,8 @@ impl Outbox {
         let header = Header { length, label };
         let (sender, budget) = self.queues.entry(to).or_insert_with(|| {
             let (sender, queue) = unbounded_channel();
-            self.runtime.spawn(Dialler { links: self.links.clone(), to, queue }.run());
+            let (links, breaks) = (self.links.clone(), self.breaks.0.clone());
+            self.runtime.spawn(Dialler { links, to, queue, breaks }.run());
             (sender, Budget::new(QUEUE_BYTES))
         });
         // A message that is longer than a queue goes alone.
@@ -107,6 +122,7 @@ impl Dialler {
             let began = Instant::now();
             // Boxed, so that the task of an idle link is small.
             let Err(error) = Box::pin(self.connect_and_send(first)).await else { continue };
+            _ = self.breaks.send(self.to);
             if began.elapsed() > PATIENCE + HEARTBEAT {
                 backoff = BACKOFF_FIRST;
             }

@@ -2,10 +2,11 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::{Bytes, BytesMut};
+use driftwood_device::sync::first_answer_limit;
 use driftwood_edge::{
     api::{ErrorBody, ErrorCode},
     cluster::ClusterFolder,
@@ -146,13 +147,27 @@ impl Https {
         silence: Duration,
         link: &Arc<Link>,
     ) -> Result<Connection, CallError> {
-        let host = &self.addresses[edge];
+        self.connect_within(edge, silence, None, link).await
+    }
+
+    /// The same. With a `limit`, the handshakes get as long as in the library's first attempt.
+    pub async fn connect_within(
+        &self,
+        edge: usize,
+        silence: Duration,
+        limit: Option<Duration>,
+        link: &Arc<Link>,
+    ) -> Result<Connection, CallError> {
+        let (host, began) = (&self.addresses[edge], Instant::now());
         let patience = Patience { silence, link: link.clone() };
-        let socket = patience.open(host).await?;
+        let socket = unless_after(limit, patience.open(host)).await?;
+        let connected_in = began.elapsed();
+        let limit = limit
+            .map(|it| first_answer_limit(it, connected_in).min(it.saturating_sub(connected_in)));
         let name = host.rsplit_once(':').map_or(&**host, |(name, _)| name.trim_matches(['[', ']']));
         let name = ServerName::try_from(name.to_owned()).map_err(broken)?;
         let socket = BufReader::with_capacity(READ_BYTES, socket);
-        let stream = patience.within(self.tls.connect(name, socket)).await?;
+        let stream = unless_after(limit, patience.within(self.tls.connect(name, socket))).await?;
         let handshake =
             http1::Builder::new().max_buf_size(BUFFER_BYTES_MAX).handshake(TokioIo::new(stream));
         let (sender, driver) = patience.within(handshake).await?;
@@ -296,6 +311,16 @@ impl Connection {
             }
         };
         Err(CutBody { start: whole.freeze(), error })
+    }
+}
+
+async fn unless_after<T>(
+    limit: Option<Duration>,
+    step: impl Future<Output = Result<T, CallError>>,
+) -> Result<T, CallError> {
+    match limit {
+        Some(limit) => tokio::time::timeout(limit, step).await.unwrap_or(Err(CallError::Silence)),
+        None => step.await,
     }
 }
 

@@ -71,6 +71,11 @@ impl Edge {
         self.note_delay(now, waited_ms);
     }
 
+    /// Tells it that the connection to `peer` has been reset or refused. It then waits for no answer from there.
+    pub fn note_broken_link(&mut self, now: Millis, peer: EdgeId) {
+        self.links.note_break(peer, now);
+    }
+
     /// Something is being done `waited_ms` after it was due.
     pub(super) fn note_delay(&mut self, now: Millis, waited_ms: Millis) {
         self.lag.note_delay(waited_ms, now);

@@ -71,6 +71,8 @@ pub(super) struct Quorum {
     edits: Option<DotSet>,
     /// The edges that it would have left out in the last round, if it was slow then.
     proposed: BTreeSet<EdgeId>,
+    /// For each edge that it is about to leave out, how many batches had come when it found that one silent.
+    missed_at: BTreeMap<EdgeId, u64>,
     /// A mate that was left out has come back since the last review.
     pub is_review_due: bool,
 }
@@ -284,10 +286,18 @@ impl Quorum {
         let mut left_out = BTreeSet::from_iter(silent);
         // A mate holds a note back until it has the edits. For batches, this edge holds it back.
         let is_awaited = |peer| io.links.is_alive(peer, io.now) && self.counts_on(peer);
-        let may_leave_out = || has_mate && ledgers.are_copied_to(is_awaited, io);
-        if !left_out.is_subset(&own.left_out) && !may_leave_out() {
-            left_out.retain(|it| own.left_out.contains(it));
+        let missed = left_out.difference(&own.left_out);
+        let missed_at = |edge| self.missed_at.get(edge).copied().unwrap_or(ledgers.arrivals());
+        let missed_at = BTreeMap::from_iter(missed.map(|edge| (*edge, missed_at(edge))));
+        if !missed_at.is_empty() {
+            // Under load some new batch is always on its way to the mates. It rests on no edge that was silent before it came.
+            let short = ledgers.uncopied_to(is_awaited, io);
+            let is_needed = |edge: &EdgeId, arrivals| {
+                !has_mate || short.first_arrival < arrivals || short.holders.contains(edge)
+            };
+            left_out.retain(|edge| missed_at.get(edge).is_none_or(|&it| !is_needed(edge, it)));
         }
+        self.missed_at = missed_at;
         // A mate that is away cannot hear that an edge is back. That edge stays left out, so that a
         // successor which does without the mate does not count on it either.
         let away = Vec::from_iter(self.mates.intersection(&left_out).copied());
@@ -373,6 +383,7 @@ impl Quorum {
     /// A peer has started again, perhaps without what it had noted.
     pub fn on_new_session(&mut self, peer: EdgeId) {
         self.noted_by.remove(&peer);
+        self.missed_at.remove(&peer);
     }
 
     fn save(&mut self, disk: &mut dyn Storage) {

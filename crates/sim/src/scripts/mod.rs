@@ -17,6 +17,7 @@ mod export;
 mod gaps;
 mod healing;
 mod judges;
+mod laggards;
 mod large_healings;
 mod losses;
 mod lost_totals;

@@ -95,13 +95,8 @@ struct Attempt<'a> {
 impl Attempt<'_> {
     async fn connect(&self, run: &Run) -> Result<Connection, CallError> {
         let before = self.link.watch.begin(Part::Connect);
-        let connecting = run.https.connect(self.edge, self.silence, self.link);
-        let connection = if self.is_hurried {
-            let limit = first_connection_limit(self.silence, SILENCE);
-            tokio::time::timeout(limit, connecting).await.unwrap_or(Err(CallError::Silence))?
-        } else {
-            connecting.await?
-        };
+        let limit = self.is_hurried.then(|| first_connection_limit(self.silence, SILENCE));
+        let connection = run.https.connect_within(self.edge, self.silence, limit, self.link).await?;
         self.link.watch.begin(before);
         Ok(connection)
     }

@@ -55,7 +55,14 @@ struct Inquiry {
     batch: Batch,
     /// Last first.
     untried: Vec<EdgeId>,
-    asked: Option<(EdgeId, Millis)>,
+    asked: Option<Asked>,
+}
+
+#[derive(Clone, Copy)]
+struct Asked {
+    keeper: EdgeId,
+    at: Millis,
+    until: Millis,
 }
 
 /// What must reflect a batch by the time its client is answered.
@@ -155,17 +162,18 @@ impl Delivery {
             self.in_doubt = in_doubt.map(|(_, runs)| runs.clone()).unwrap_or_default();
             self.inquiry = None;
         } else if let Some(inquiry) = &mut self.inquiry
-            && inquiry.asked.is_none_or(|(_, until)| until <= io.now)
+            && (inquiry.asked)
+                .is_none_or(|it| it.until <= io.now || io.links.has_broken_since(it.keeper, it.at))
         {
-            inquiry.asked.inspect(|&(keeper, _)| io.links.suspect(keeper, io.now));
+            inquiry.asked.inspect(|it| io.links.suspect(it.keeper, io.now));
             match inquiry.untried.pop() {
                 Some(keeper) => {
                     // Those that have been silent come last, and share one wait. Otherwise each
                     // request in a partition would wait for all three in turn.
                     let shares_wait =
                         io.links.is_suspect(keeper, io.now) && !inquiry.untried.is_empty();
-                    inquiry.asked =
-                        Some((keeper, io.now + if shares_wait { 0 } else { DETOUR_MS }));
+                    let until = io.now + if shares_wait { 0 } else { DETOUR_MS };
+                    inquiry.asked = Some(Asked { keeper, at: io.now, until });
                     if !io.links.is_clogged(keeper, io.now) {
                         ledgers.inquire(keeper, inquiry.batch.clone());
                     }

@@ -75,6 +75,11 @@ const SETTLE_MS: u64 = 150;
 /// Batches held for ledgers that this edge has not heard of. Some may never exist.
 const STRAYS_MAX: usize = 1024;
 
+/// When to ask about a batch that has just come. It is on a grid, so that many questions share a message.
+fn settled_at(now: Millis) -> Millis {
+    (now + SETTLE_MS).next_multiple_of(SETTLE_MS)
+}
+
 #[derive(Default)]
 pub(super) struct Ledgers {
     me: EdgeId,
@@ -309,7 +314,11 @@ impl Ledgers {
         self.pending.insert(batch, admitted.unwrap_or_default(), stand_in_at, io.disk);
         self.admit_to_barrier(id, from, io);
         let Some(book) = self.books.get_mut(&id.ledger) else {
-            self.carry(id, io.now + if from.is_some() { 0 } else { RETRY_MS }, io);
+            match from.filter(|&it| self.is_keeper(it, id.ledger)) {
+                // Another keeper may be about to get it from that one, and must not be sent it twice.
+                Some(keeper) => self.ask_keeper(id, keeper, RetryKind::Ask, settled_at(io.now)),
+                None => self.carry(id, io.now + if from.is_some() { 0 } else { RETRY_MS }, io),
+            }
             return false;
         };
         book.count(batch, updates, &mut self.pending, tree, io.disk);
@@ -326,8 +335,12 @@ impl Ledgers {
     fn pass_on(&mut self, batch: &Batch, from: Option<EdgeId>, io: &mut Io) {
         let mates = &self.books[&batch.id.ledger].mates;
         let is_first = from.is_none_or(|from| !mates.contains(&from));
+        if let Some(held) = self.pending.get_mut(batch.id).filter(|_| !is_first) {
+            held.source = from;
+        }
+        let is_prompt = |mate| io.links.is_fresh(mate, io.now) && !io.links.is_suspect(mate, io.now);
         // One answer makes it safe, so the other mate may store it with whatever it stores next.
-        if let Some(&mate) = mates.iter().rfind(|&&it| is_first && io.links.is_fresh(it, io.now)) {
+        if let Some(&mate) = mates.iter().rfind(|&&it| is_first && is_prompt(it)) {
             io.links.press(mate);
         }
         for &mate in mates {
@@ -335,7 +348,8 @@ impl Ledgers {
             let retry_queue = self.retry_queues.entry(mate).or_default();
             // Just after a start no link is alive yet, and a mate that is only asked thinks itself behind.
             let may_hear = io.links.is_alive(mate, io.now) || !io.links.is_suspect(mate, io.now);
-            if is_first && may_hear && !io.links.is_clogged(mate, io.now) {
+            let has_room = !retry_queue.is_full() && !io.links.is_clogged(mate, io.now);
+            if is_first && may_hear && has_room {
                 retry_queue.note_sent(batch.id, batch.bytes(), io.now);
                 self.offers.entry(mate).or_default().extend(offer);
                 self.receipts.owe(mate, batch.id, true);
@@ -343,14 +357,18 @@ impl Ledgers {
                 if !is_first && may_hear && from != Some(mate) {
                     self.receipts.owe(mate, batch.id, false);
                 }
-                // On a grid, so that many questions share a message.
-                retry_queue.plan(
-                    batch.id,
-                    RetryKind::Ask,
-                    (io.now + SETTLE_MS).next_multiple_of(SETTLE_MS),
-                );
+                // Nobody else sends it to a mate that is only late, so a question would waste a round trip.
+                match is_first && io.links.is_alive(mate, io.now) {
+                    true => retry_queue.plan(batch.id, RetryKind::Deliver, io.now),
+                    false => retry_queue.plan(batch.id, RetryKind::Ask, settled_at(io.now)),
+                }
             }
         }
+    }
+
+    /// See [`Held::source`](book::pending_log::Held::source).
+    fn source_of(&self, id: BatchId) -> Option<EdgeId> {
+        self.pending.get(id)?.source
     }
 
     fn carry(&mut self, id: BatchId, at: Millis, io: &Io) {
@@ -380,7 +398,7 @@ impl Ledgers {
         let mut keepers = self.mates_in(ledger);
         let place = usize::from(self.me.0) % keepers.len().max(1);
         keepers.rotate_left(place);
-        keepers.sort_by_key(|&it| (io.links.is_suspect(it, io.now), io.links.is_straggler(it)));
+        keepers.sort_by_key(|&it| io.links.reluctance(it, io.now));
         keepers
     }
 

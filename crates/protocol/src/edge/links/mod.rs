@@ -47,6 +47,8 @@ const PATIENCE_DOWN_MS: Millis = 400;
 const PATIENCE_MAX_MS: Millis = 16_000;
 /// A question and its answer wait for a processor about so often: in each edge's network and core, both ways.
 const DELAYS_PER_ROUND_TRIP: Millis = 6;
+/// For so long others are asked before an edge that has left a question unanswered.
+const SUSPICION_MS: Millis = 10 * SILENCE_MS;
 /// After a healing, links come back within three rounds, and hearsay of the split dies out in five more.
 const HEALING_MS: Millis = 8 * ROUND_MS;
 
@@ -101,6 +103,10 @@ struct Peer {
     answering: Range<Millis>,
     needs_us_until: Millis,
     suspect_until: Millis,
+    /// The same, but a late answer does not end it.
+    tardy_until: Millis,
+    /// When a connection to it was last reset or refused.
+    broken_at: Option<Millis>,
     /// The era that it was last told of in answer to a message of another, and until when that will do.
     told_era: (u64, Millis),
     window: Window,
@@ -389,7 +395,29 @@ impl Links {
 
     /// Notes that `edge` left a question unanswered, so that others are asked first for a while.
     pub fn suspect(&mut self, edge: EdgeId, now: Millis) {
-        self.peers.entry(edge).or_default().suspect_until = now + 10 * SILENCE_MS;
+        let peer = self.peers.entry(edge).or_default();
+        (peer.suspect_until, peer.tardy_until) = (now + SUSPICION_MS, now + SUSPICION_MS);
+    }
+
+    /// Notes that a connection to `edge` has been reset or refused, so that no answer is on its way.
+    pub fn note_break(&mut self, edge: EdgeId, now: Millis) {
+        self.suspect(edge, now);
+        self.peers.entry(edge).or_default().broken_at = Some(now);
+    }
+
+    pub fn has_broken_since(&self, edge: EdgeId, since: Millis) -> bool {
+        self.peers.get(&edge).is_some_and(|peer| Some(since) < peer.broken_at)
+    }
+
+    /// Orders the edges that could be asked the same, the likeliest to answer soon first.
+    ///
+    /// Only a linked edge says that it is slow or catching up. Of any other, a late answer is the only sign.
+    pub fn reluctance(&self, edge: EdgeId, now: Millis) -> impl Ord + use<> {
+        let is_slow = |peer: &Peer| match now < peer.alive_until {
+            true => peer.is_straggling || !peer.is_caught_up,
+            false => now < peer.tardy_until,
+        };
+        (self.is_suspect(edge, now), self.peers.get(&edge).is_some_and(is_slow))
     }
 
     pub fn is_suspect(&self, edge: EdgeId, now: Millis) -> bool {

@@ -74,6 +74,8 @@ pub(in crate::edge::ledger) struct Held {
     /// The mates that have counted it, in their current sessions. At a retired edge or a former
     /// keeper, the keepers that have it.
     pub counted_by: SmallVec<[EdgeId; 3]>,
+    /// The mate that has brought it, for as long as that is left to bring it to the other mate too.
+    pub source: Option<EdgeId>,
     /// For a carried batch, the keeper that is being asked about it.
     pub asking: Option<EdgeId>,
     /// For a carried batch, a keeper whose [third copy](crate::edge::ledger::recovery::third_copy) has it.

@@ -29,6 +29,14 @@ pub(in crate::edge::ledger) struct Recopy {
     tries: usize,
 }
 
+/// Some batches that are short of a copy.
+pub(in crate::edge) struct Uncopied {
+    /// How many batches came before the oldest.
+    pub first_arrival: u64,
+    /// The edges that have any of them.
+    pub holders: BTreeSet<EdgeId>,
+}
+
 impl Ledgers {
     /// Has these batches copied again, unless some edge soon confirms them.
     pub fn recopy(&mut self, ids: Vec<BatchId>, now: Millis) {
@@ -55,8 +63,13 @@ impl Ledgers {
         }
     }
 
-    /// Whether each batch of its own ledgers that a client may have been told is safe has a copy that `counts`.
-    pub fn are_copied_to(&self, counts: impl Fn(EdgeId) -> bool, io: &Io) -> bool {
+    /// How many batches have come in this run.
+    pub fn arrivals(&self) -> u64 {
+        self.pending.arrivals
+    }
+
+    /// The batches of its own ledgers that a client may have been told are safe, and that have no copy that `counts`.
+    pub fn uncopied_to(&self, counts: impl Fn(EdgeId) -> bool, io: &Io) -> Uncopied {
         let has_copy = |id, counts: &dyn Fn(EdgeId) -> bool| {
             io.links.confirmations.any(Written::Batch(id), counts)
         };
@@ -65,7 +78,10 @@ impl Ledgers {
         // Others have had their confirmations forgotten, when this edge or a peer started again.
         let forgotten = self.recopies.iter().map(|it| it.id);
         let forgotten = forgotten.filter(|&id| self.keeps(id.ledger) && self.holds(id));
-        confirmed.chain(forgotten).all(|id| has_copy(id, &counts))
+        let ids = Vec::from_iter(confirmed.chain(forgotten).filter(|&id| !has_copy(id, &counts)));
+        let arrivals = ids.iter().filter_map(|&id| Some(self.pending.get(id)?.arrival));
+        let holders = ids.iter().flat_map(|&id| io.links.confirmations.holders(id)).collect();
+        Uncopied { first_arrival: arrivals.min().unwrap_or(u64::MAX), holders }
     }
 
     pub fn is_lone(&self, id: BatchId) -> bool {
@@ -96,10 +112,10 @@ impl Ledgers {
             return false;
         }
         let edges = io.links.alive(io.now).filter(|&it| !self.is_keeper(it, id.ledger));
-        self.offer_stand_in(id, tries, edges.collect(), io)
+        self.offer_stand_in(id, tries, edges.collect(), io).is_some()
     }
 
-    /// Sends a batch to the next of `edges`, and says whether there was one. An edge in
+    /// Sends a batch to the next of `edges` that has room, and names it. An edge in
     /// another failure domain is preferred.
     pub(in crate::edge::ledger) fn offer_stand_in(
         &mut self,
@@ -107,7 +123,7 @@ impl Ledgers {
         tries: usize,
         edges: BTreeSet<EdgeId>,
         io: &mut Io,
-    ) -> bool {
+    ) -> Option<EdgeId> {
         let mut edges = Vec::from_iter(edges);
         edges.retain(|&edge| !self.layout.is_retired(edge));
         edges.retain(|&edge| !io.links.is_clogged(edge, io.now));
@@ -115,15 +131,16 @@ impl Ledgers {
             edges.retain(|&edge| !self.layout.share_domain(self.me, edge));
         }
         if edges.is_empty() {
-            return false;
+            return None;
         }
-        let Some(batch) = PendingLog::load(id, io.disk) else { return false };
+        let batch = PendingLog::load(id, io.disk)?;
         io.note("batches_sent_to_stand_in");
         // All edges rank them alike, so a ledger's batches meet at one.
-        edges.sort_by_key(|&it| (io.links.is_straggler(it), mix(id.ledger.0.into(), it.0.into())));
+        let rank = |it: EdgeId| mix(id.ledger.0.into(), it.0.into());
+        edges.sort_by_cached_key(|&it| (io.links.reluctance(it, io.now), rank(it)));
         let offer = Offered::Batch(batch);
         let stand_in = edges[tries % edges.len()];
         self.offers.entry(stand_in).or_default().push(offer);
-        true
+        Some(stand_in)
     }
 }

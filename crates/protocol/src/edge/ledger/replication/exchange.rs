@@ -9,11 +9,11 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{Book, Event, Ledgers, PendingLog, SETTLE_MS, loss::twins::Admissions},
+        ledger::{Book, Event, Ledgers, PendingLog, SETTLE_MS, loss::twins::Admissions, visibility::third_disks::is_answering},
         links::Session,
         message::Message,
         tree::{Entries, Node, Shape, Tree},
-        tuning::DETOUR_MS,
+        tuning::{DETOUR_MS, ROUND_MS},
     },
     ranges::Runs,
 };
@@ -142,7 +142,7 @@ impl Ledgers {
                 return None;
             }
             &Offered::Durable(id) => {
-                self.note_durable(id);
+                self.on_durable(from, id, io.now);
                 return None;
             }
             Offered::Batch(batch) | Offered::Admitted((batch, _)) | Offered::Inquiry(batch) => {
@@ -231,7 +231,8 @@ impl Ledgers {
         io: &mut Io,
     ) {
         self.merging.note_answer();
-        self.retry_queues.entry(from).and_modify(|it| it.note_answers(holdings.len()));
+        let ids = holdings.iter().map(|it| it.id);
+        self.retry_queues.entry(from).and_modify(|it| it.note_answers(ids, io.now));
         for holding in holdings {
             let Holding { id, on_disk, standing, is_destroyed, ref totals, .. } = holding;
             if on_disk {
@@ -287,6 +288,9 @@ impl Ledgers {
 
     /// Another edge has had the batch on disk, so devices may be sent its counts.
     pub fn note_copy(&mut self, id: BatchId, tree: &mut Tree, disk: &mut dyn Storage) {
+        if self.pending.is_lone(id) {
+            self.resume_search(id);
+        }
         self.pending.note_copy(id);
         self.release(id, tree, disk);
     }
@@ -335,8 +339,9 @@ impl Ledgers {
             book.apply_and_save(Event::MayLack(mate), &mut tree.cells, io.disk);
         }
         let is_agreed = self.merge_admissions((mate, id), (&holding.admissions, folded), tree, io);
+        let is_on_its_way = self.is_left_to_source(mate, holding, io);
         if !(is_evidence && is_agreed) {
-            if let Some((retry, pause_ms)) = self.next_retry(id, on_disk) {
+            if let Some((retry, pause_ms)) = self.next_retry(id, on_disk || is_on_its_way) {
                 self.retry_queues.entry(mate).or_default().plan(id, retry, io.now + pause_ms);
             }
         } else if let Some(held) = self.pending.get_mut(id) {
@@ -349,10 +354,27 @@ impl Ledgers {
         }
     }
 
+    /// Whether `mate` lacks a batch that the other mate has brought, and will probably get it from there too.
+    ///
+    /// If both sent a backlog, a keeper that is behind would read it twice. So this one waits once, and
+    /// then for as long as the other's batches keep reaching `mate`.
+    fn is_left_to_source(&mut self, mate: EdgeId, holding: &Holding, io: &Io) -> bool {
+        let Some(held) = self.pending.get_mut(holding.id) else { return false };
+        let Some(source) = held.source.filter(|&it| it != mate) else { return false };
+        let retry_queue = self.retry_queues.entry(mate).or_default();
+        if holding.on_disk {
+            retry_queue.fed_until = io.now + 2 * ROUND_MS;
+            return false;
+        }
+        let is_moving = held.waits == 0 || held.waits < WAITS_MAX && io.now < retry_queue.fed_until;
+        held.source = held.source.filter(|_| is_moving && is_answering(source, io));
+        held.source.is_some()
+    }
+
     /// What follows an answer that does not settle a batch, and after how long.
-    fn next_retry(&mut self, id: BatchId, is_on_their_disk: bool) -> Option<(RetryKind, u64)> {
+    fn next_retry(&mut self, id: BatchId, may_wait: bool) -> Option<(RetryKind, u64)> {
         let held = self.pending.get_mut(id)?;
-        if !is_on_their_disk {
+        if !may_wait {
             return Some((RetryKind::Deliver, 0));
         }
         (held.waits, held.is_probe) = ((held.waits + 1).min(WAITS_MAX), false);
@@ -426,8 +448,8 @@ impl Ledgers {
         self.retry_queues.retain(|_, retry_queue| !retry_queue.is_idle());
         let overdue = self
             .retry_queues
-            .iter()
-            .flat_map(|(&to, c)| c.overdue(to, io.links, io.now).map(move |id| (to, id)));
+            .iter_mut()
+            .flat_map(|(&to, it)| it.overdue(to, io.links, io.now).into_iter().map(move |id| (to, id)));
         for (peer, id) in Vec::from_iter(overdue) {
             io.note("batches_retried");
             io.links.suspect(peer, io.now);
@@ -457,9 +479,9 @@ impl Ledgers {
                     retry_queue.note_sent(id, 0, io.now);
                 }
             }
-            let is_answering = io.links.is_alive(peer, io.now);
+            let is_alive = io.links.is_alive(peer, io.now);
             while room_bytes > 0
-                && !(is_answering && retry_queue.is_owed_a_round(quota))
+                && !(is_alive && retry_queue.is_owed_a_round(quota))
                 && let Some((id, retry)) = retry_queue.next(quota, io.now)
             {
                 if retry == RetryKind::Deliver && self.is_in_page_for(peer, id, io) {

@@ -21,7 +21,9 @@ use crate::{
 
 /// Keepers fold at most this many batches a round trip, but for those that they took first.
 const WINDOW_BATCHES: usize = 2048;
-const WINDOW_BYTES: usize = 1 << 20;
+const WINDOW_BYTES: usize = 4 << 20;
+/// The least time between two searches for lost questions.
+const REVIEW_MS: Millis = 100;
 
 #[derive(Default)]
 pub(in crate::edge::ledger) struct RetryQueue {
@@ -34,6 +36,14 @@ pub(in crate::edge::ledger) struct RetryQueue {
     /// When each will count as lost, and its size.
     unanswered: BTreeMap<BatchId, (Millis, usize)>,
     unanswered_bytes: usize,
+    /// When the last of them was answered.
+    moved_at: Millis,
+    /// When the latest that has been answered would have counted as lost.
+    overtaken_until: Millis,
+    /// No question is looked for among them before this.
+    review_at: Millis,
+    /// For a mate: until when the other mate is taken to be sending it a backlog.
+    pub fed_until: Millis,
 }
 
 /// Orders the planned retries.
@@ -109,8 +119,15 @@ impl RetryQueue {
         probes
     }
 
-    pub fn note_answers(&mut self, count: usize) {
-        self.answers[1] += count;
+    pub fn note_answers(&mut self, ids: impl ExactSizeIterator<Item = BatchId>, now: Millis) {
+        self.answers[1] += ids.len();
+        if let Some(lost_at) = ids.filter_map(|id| Some(self.unanswered.get(&id)?.0)).max() {
+            (self.moved_at, self.overtaken_until) = (now, self.overtaken_until.max(lost_at));
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.unanswered.len() >= WINDOW_BATCHES || self.unanswered_bytes >= WINDOW_BYTES
     }
 
     /// Whether as many answers are owed as have lately come in a round, and at least `quota`.
@@ -145,18 +162,27 @@ impl RetryQueue {
         let first_repeat = self.first_repeat().filter(|_| self.repeats < quota);
         let first = self.by_time.first().filter(|it| !it.is_repeat);
         let id = first.into_iter().chain(first_repeat).find(|it| it.at <= now)?.id;
-        let has_room =
-            self.unanswered.len() < WINDOW_BATCHES && self.unanswered_bytes < WINDOW_BYTES;
-        has_room.then(|| (id, self.planned[&id].1))
+        (!self.is_full()).then(|| (id, self.planned[&id].1))
     }
 
-    pub fn overdue(
-        &self,
-        peer: EdgeId,
-        links: &Links,
-        now: Millis,
-    ) -> impl Iterator<Item = BatchId> {
-        let is_lost = move |at: Millis| at <= now && !links.is_queued(peer, at, now);
-        self.unanswered.iter().filter(move |(_, (at, _))| is_lost(*at)).map(|(&id, _)| id)
+    /// The questions that count as lost. A peer answers in order, so one that it has yet to come to is
+    /// only late, for as long as answers to earlier ones keep coming.
+    pub fn overdue(&mut self, peer: EdgeId, links: &Links, now: Millis) -> Vec<BatchId> {
+        if now < self.review_at {
+            return Vec::new();
+        }
+        let is_moving = now < self.moved_at + RETRY_MS;
+        let is_lost = |at: Millis| {
+            at <= now && (!is_moving || at < self.overtaken_until) && !links.is_queued(peer, at, now)
+        };
+        let (mut lost, mut next_at) = (Vec::new(), now + RETRY_MS);
+        for (&id, &(at, _)) in &self.unanswered {
+            match is_lost(at) {
+                true => lost.push(id),
+                false => next_at = next_at.min(at),
+            }
+        }
+        self.review_at = next_at.max(now + REVIEW_MS);
+        lost
     }
 }

@@ -3,7 +3,7 @@
 //! Totals merge by max. One that outlived the writes under it would stand above their ledger for good,
 //! and hide as many later ones. So a batch that the tree may count is *exposed* until it is on three
 //! disks, and a message with totals waits for every batch that was exposed when it was made. The third
-//! disk is nearly always a keeper's. While one is away, any edge stands in (hinted handoff).
+//! disk is nearly always a keeper's. While one is away, any edge [stands in](super::third_disks) (hinted handoff).
 //!
 //! Where there is no third, as on a side of two, it is enough that the receiver has the batch. The
 //! message names the batch's ledger, and the receiver then takes what it carries for that as exposed too.
@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 
 use driftwood_flow::Combine;
 
+use super::third_disks::{Quest, Search, is_answering};
 use crate::{
     EdgeId, Layout, LedgerId, Millis, Storage, WireError,
     batch::{Batch, BatchId},
@@ -37,15 +38,15 @@ use crate::{
 };
 
 /// How many other edges must have a batch.
-const COPIES: usize = 2;
-/// How many exposed batches in a row are looked at in one turn.
-const WINDOW_BATCHES: usize = 64;
+pub(super) const COPIES: usize = 2;
+/// So many exposed batches cost little to read again.
+const FEW_BATCHES: usize = 64;
 
 #[derive(Default)]
 pub(in crate::edge::ledger) struct Barrier {
     /// By their places, which count up in the order in which they were exposed.
-    exposed: BTreeMap<u64, Exposed>,
-    places: BTreeMap<BatchId, u64>,
+    pub(super) exposed: BTreeMap<u64, Exposed>,
+    pub(super) places: BTreeMap<BatchId, u64>,
     next_place: u64,
     /// For each receiver: its present run has every exposed batch before this place.
     receivers: BTreeMap<EdgeId, u64>,
@@ -56,15 +57,12 @@ pub(in crate::edge::ledger) struct Barrier {
     /// No exposed batch from this place on encloses edits.
     edits_end: u64,
     sums: Sums,
+    pub(super) search: Search,
 }
 
-struct Exposed {
-    id: BatchId,
-    /// Until when the mates are left to make the copies, if they answer.
-    patient_until: Millis,
-    /// When to look for a stand-in next, and how many have been tried.
-    try_at: Millis,
-    tries: usize,
+pub(super) struct Exposed {
+    pub id: BatchId,
+    pub quest: Quest,
 }
 
 /// At least what the exposed batches add to each ledger. It is only worked out when it is asked for.
@@ -79,22 +77,6 @@ struct Sums {
 
 fn mark_key() -> Vec<u8> {
     Space::Edge.key(&[b"carries exposed"])
-}
-
-fn is_answering(mate: EdgeId, io: &Io) -> bool {
-    io.links.is_alive(mate, io.now)
-        && !io.links.is_suspect(mate, io.now)
-        && !io.links.is_clogged(mate, io.now)
-        && !io.links.outpaces(mate)
-}
-
-/// Whether this edge only lags behind `mates`, of which a prompt one has the batch, and so finds its third disk.
-/// A straggler learns late of each copy, and would send nearly every batch to a stand-in.
-fn is_straggling_among(mates: &[EdgeId], holders: &[EdgeId], io: &Io) -> bool {
-    io.links.straggling.is_on()
-        && mates.len() >= COPIES
-        && mates.iter().all(|&it| io.links.is_alive(it, io.now))
-        && mates.iter().any(|&it| holders.contains(&it) && !io.links.is_straggler(it))
 }
 
 /// What a bare book has against a message with totals, if anything.
@@ -158,7 +140,7 @@ fn ledgers_among(places: &BTreeMap<BatchId, u64>) -> impl Iterator<Item = Ledger
 }
 
 /// The other edges that have a batch, but for those that are about to take their disks away.
-fn copies_of(id: BatchId, layout: &Layout, links: &Links) -> impl Iterator<Item = EdgeId> {
+pub(super) fn copies_of(id: BatchId, layout: &Layout, links: &Links) -> impl Iterator<Item = EdgeId> {
     links.confirmations.holders(id).filter(|&it| !links.may_be_dead(it) && !layout.is_retired(it))
 }
 
@@ -202,9 +184,8 @@ impl Ledgers {
     /// Has totals wait for a batch, unless it has its copies. No stand-in is tried before `try_at`.
     pub(in crate::edge::ledger) fn expose(&mut self, id: BatchId, try_at: Millis, io: &Io) {
         if !self.is_durable(id, io.links) && !self.barrier.places.contains_key(&id) {
-            let Barrier { exposed, places, next_place, .. } = &mut self.barrier;
-            let patient_until = io.now + io.links.detour_ms() + io.links.patience_ms();
-            exposed.insert(*next_place, Exposed { id, patient_until, try_at, tries: 0 });
+            let Barrier { exposed, places, next_place, search, .. } = &mut self.barrier;
+            exposed.insert(*next_place, Exposed { id, quest: search.begin(*next_place, try_at, io) });
             places.insert(id, *next_place);
             *next_place += 1;
             if self.has_edits(id) {
@@ -286,7 +267,7 @@ impl Ledgers {
         else {
             return;
         };
-        let has_tried_stand_in = self.barrier.exposed[place].tries > 0;
+        let has_tried_stand_in = self.barrier.exposed[place].quest.has_tried_stand_in();
         // The mates hear each other, but not a stand-in.
         match has_tried_stand_in || self.mates_for(id).iter().any(|&it| !is_answering(it, io)) {
             true => self.announce_durable(id, io),
@@ -298,6 +279,7 @@ impl Ledgers {
     pub fn note_durable(&mut self, id: BatchId) {
         if let Some(place) = self.barrier.places.remove(&id) {
             self.barrier.exposed.remove(&place);
+            self.barrier.search.end(place);
             self.barrier.sums.stale += usize::from(place < self.barrier.sums.up_to);
         }
     }
@@ -351,7 +333,7 @@ impl Ledgers {
         self.books.get(&id.ledger).map_or(&[], |book| &book.mates)
     }
 
-    fn is_durable(&self, id: BatchId, links: &Links) -> bool {
+    pub(super) fn is_durable(&self, id: BatchId, links: &Links) -> bool {
         !self.holds(id) || copies_of(id, &self.layout, links).count() >= COPIES
     }
 
@@ -444,51 +426,6 @@ impl Ledgers {
         });
     }
 
-    /// Sends exposed batches to stand-ins, where the mates do not take them: the oldest, the newest,
-    /// and the first that each waiting receiver lacks.
-    pub(in crate::edge::ledger) fn find_third_disks(&mut self, io: &mut Io) {
-        let Barrier { exposed, receivers, .. } = &self.barrier;
-        if exposed.is_empty() {
-            return;
-        }
-        let waiting = io.links.awaiting_totals();
-        let starts = waiting.iter().filter_map(|it| receivers.get(it).copied()).chain([0]);
-        let windows = starts.flat_map(|start| exposed.range(start..).take(WINDOW_BATCHES));
-        let pressing = windows.chain(exposed.iter().rev().take(WINDOW_BATCHES));
-        let due = pressing.filter(|(_, it)| it.try_at <= io.now).map(|(&place, _)| place);
-        for place in Vec::from_iter(due) {
-            let Some(&Exposed { id, patient_until, try_at, tries }) =
-                self.barrier.exposed.get(&place)
-            else {
-                continue;
-            };
-            if self.is_durable(id, io.links) {
-                self.note_durable(id);
-                continue;
-            }
-            let holders = Vec::from_iter(io.links.confirmations.holders(id));
-            let mates = self.mates_for(id);
-            if is_straggling_among(mates, &holders, io) {
-                continue;
-            }
-            let expected =
-                mates.iter().filter(|&&it| !holders.contains(&it) && is_answering(it, io));
-            let is_left_to_mates =
-                io.now < patient_until && holders.len() + expected.count() >= COPIES;
-            // A lone batch is on its way to a second disk already.
-            if try_at <= io.now && !is_left_to_mates && !self.pending.is_lone(id) {
-                let mut edges = waiting.clone();
-                edges.extend(io.links.alive(io.now));
-                edges.retain(|it| !holders.contains(it) && !mates.contains(it));
-                let is_tried = self.offer_stand_in(id, tries, edges, io);
-                if let Some(it) = self.barrier.exposed.get_mut(&place) {
-                    (it.try_at, it.tries) =
-                        (io.now + io.links.detour_ms(), tries + usize::from(is_tried));
-                }
-            }
-        }
-    }
-
     /// The totals of `slots` at a node that this edge holds, as far as their writes are on three disks.
     pub fn durable_totals(
         &mut self,
@@ -535,7 +472,7 @@ impl Ledgers {
     fn sum_exposed(&mut self, tree: &mut Tree, disk: &mut dyn Storage) {
         let Barrier { exposed, next_place, sums, is_marked, .. } = &mut self.barrier;
         // Beginning again reads every exposed batch, so a long backlog does it only now and then.
-        if sums.stale > 0 && exposed.len() <= WINDOW_BATCHES.max(2 * sums.stale) {
+        if sums.stale > 0 && exposed.len() <= FEW_BATCHES.max(2 * sums.stale) {
             *sums = Sums::default();
         }
         for (_, &Exposed { id, .. }) in exposed.range(sums.up_to..) {

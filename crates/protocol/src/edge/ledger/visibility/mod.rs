@@ -2,4 +2,5 @@
 
 pub(super) mod barrier;
 pub(super) mod showing;
+pub(super) mod third_disks;
 pub(super) mod withheld;
