@@ -272,7 +272,8 @@ impl Links {
         }
         // The shell may hand messages over in another order than they came.
         peer.heard_at = peer.heard_at.max(came_at);
-        peer.window.note_received(envelope.places, bytes, now);
+        let straggles = peer.is_straggling || self.straggling.is_on();
+        peer.window.note_received(envelope.places, bytes, straggles, now);
         peer.features = envelope.features;
     }
 

@@ -66,11 +66,14 @@ impl Window {
         }
     }
 
-    pub fn note_received(&mut self, theirs: Places, bytes: usize, now: Millis) {
+    /// If either end `straggles`, acknowledgements come in bursts, and the pauses say nothing of the link.
+    /// The window would otherwise shrink to its least whenever a round trip takes over half a second.
+    pub fn note_received(&mut self, theirs: Places, bytes: usize, straggles: bool, now: Millis) {
         self.places.received = self.places.received.max(theirs.sent.saturating_add(bytes as u64));
         // A place beyond the end is one of this edge's earlier run.
         if (self.acknowledged + 1..=self.places.sent).contains(&theirs.received) {
-            self.recent_bytes = self.recent_bytes(now) + theirs.received - self.acknowledged;
+            let faded_at = if straggles { now.min(self.acknowledged_at + MEASURE_MS) } else { now };
+            self.recent_bytes = self.recent_bytes(faded_at) + theirs.received - self.acknowledged;
             (self.acknowledged, self.acknowledged_at) = (theirs.received, now);
             let last = self.sendings.iter().find(|(_, end)| theirs.received <= *end);
             self.acknowledged_sent_at = last.map(|&(since, _)| since);
