@@ -20,11 +20,12 @@ use super::{
     identity::Identity,
     incarnation_history::Forebears,
     ledger::Ledgers,
-    links::{Links, Neighbours},
+    links::{Links, Neighbours, TiedCells},
     message::{Answer, Ask, Message, Resting, Topic},
     outdated::Outdated,
     own_adds::Bounds,
     quorum::Absences,
+    tree::{Entries, Node},
     tuning::RETRY_MS,
 };
 use crate::{EdgeId, LedgerId, Millis, Refusal, Response, Storage, WireError, batch::BatchId};
@@ -86,8 +87,18 @@ struct Peer {
     /// Where its next page of carried batches begins. It has not answered until it has sent the last.
     next_carried: Option<BatchId>,
     wants_all_forebears: bool,
-    /// It is asked for nothing but its edits, and what those follow.
-    is_asked_for_edits: bool,
+    wanted: Wanted,
+}
+
+/// What a peer is asked for. Each includes those before it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Wanted {
+    /// Its edits and its ties, with the totals that those stand for.
+    Ties,
+    /// All but its overlay, unless some of its edits follow that.
+    Edits,
+    #[default]
+    All,
 }
 
 /// What is kept of a peer's last answer.
@@ -114,7 +125,7 @@ struct Question {
 impl CatchUp {
     /// Has `peer` asked, if it is not being asked already.
     pub fn request(&mut self, peer: EdgeId) {
-        self.peers.entry(peer).and_modify(|it| it.is_asked_for_edits = false);
+        self.peers.entry(peer).and_modify(|it| it.wanted = Wanted::All);
         if self.peers.get(&peer).is_none_or(|peer| peer.open.is_none()) {
             self.requested.insert(peer);
         }
@@ -132,10 +143,18 @@ impl CatchUp {
 
     /// As [`Self::request`], but takes its overlay only if some of its edits follow that.
     pub fn request_edits(&mut self, edge: EdgeId) {
+        self.request_part(edge, Wanted::Edits);
+    }
+
+    /// The same, but of its totals it may get only those that its ties stand for.
+    pub fn request_ties(&mut self, edge: EdgeId) {
+        self.request_part(edge, Wanted::Ties);
+    }
+
+    fn request_part(&mut self, edge: EdgeId, wanted: Wanted) {
         let peer = self.peers.entry(edge).or_default();
-        if peer.open.is_none() && self.requested.insert(edge) && peer.lapsed.is_none() {
-            peer.is_asked_for_edits = true;
-        }
+        let is_new = peer.open.is_none() && self.requested.insert(edge) && peer.lapsed.is_none();
+        peer.wanted = if is_new { wanted } else { peer.wanted.max(wanted) };
     }
 
     /// Has `peer` asked for the forebears that its last answer left out. Says whether there are any.
@@ -380,7 +399,7 @@ impl CatchUp {
         let is_heavy = hops == 0 || awaited.peek().is_some();
         needed.extend(awaited);
         for &edge in &needed {
-            self.peers.entry(edge).and_modify(|it| it.is_asked_for_edits = false);
+            self.peers.entry(edge).and_modify(|it| it.wanted = Wanted::All);
         }
         needed.extend(&self.requested);
         needed.sort_by_key(|edge| self.peers.get(edge).map_or(0, |peer| peer.rests_until));
@@ -511,7 +530,7 @@ impl CatchUp {
         }
         state.tree.hear(&answer.totals, io.disk);
         // A bound may hide this side's adds, so it goes only where it is needed.
-        let skips_bounds = peer.is_asked_for_edits
+        let skips_bounds = peer.wanted < Wanted::All
             && answer.after_bounds.is_empty()
             && !io.links.ties.need_bounds(&answer.ties)
             && !answer.bounds.totals.is_empty();
@@ -532,7 +551,12 @@ impl CatchUp {
             }
         }
         let totals: usize = answer.totals.iter().map(|(_, entries)| entries.capacity()).sum();
-        state.roll_call.note_totals(totals);
+        if !answer.is_for_ties {
+            state.roll_call.note_totals(totals);
+        } else if peer.wanted > Wanted::Ties {
+            // More has come to be wanted since the question left.
+            self.requested.insert(from);
+        }
         state.roll_call.on_answer(from, answer.roll_call, io.disk);
         for batch in &answer.carried {
             state.ledgers.take(batch, &batch.updates()?, Some(from), &mut state.tree, io);
@@ -547,8 +571,10 @@ impl CatchUp {
             return Ok(());
         }
         io.links.ties.take(&answer.ties, io.disk);
+        answer.tied_cells.drain(..).for_each(|it| io.links.ties.remember(it));
+        let is_whole = !skips_bounds && !answer.is_for_ties;
         state.quorum.adopt_notes(&answer.lasting_notes, io.disk);
-        if answer.is_caught_up && !skips_bounds {
+        if answer.is_caught_up && is_whole {
             state.quorum.vouch_for(from, io.disk);
         }
         let Answer { disk_incarnation, has_more_forebears, credit, vouches, .. } = answer;
@@ -566,7 +592,7 @@ impl CatchUp {
             vouches,
             absences,
         };
-        if !skips_bounds {
+        if is_whole {
             peer.answered = Some(answered);
         }
         let must_ask_again = is_stuck || state.ledgers.awaited().any(|mate| mate == from);
@@ -616,6 +642,7 @@ impl Peer {
             takes_outdated: outdated.expects(edge),
             is_catching_up,
             wants_all_forebears: self.wants_all_forebears,
+            is_for_ties: self.wanted == Wanted::Ties && !is_catching_up,
         };
         io.send(edge, Message::Ask(ask));
     }
@@ -653,6 +680,9 @@ pub(super) fn answer(
     let forebears = state.incarnation_history.forebears();
     let recent = forebears.abridged().filter(|_| !ask.wants_all_forebears);
     let after_counts = state.edits.missing_after_counts(&ask.edits);
+    let (tied_cells, has_all_cells) = io.links.ties.cells_of(&ties);
+    let is_for_ties =
+        ask.is_for_ties && has_all_cells && after_counts.is_empty() && ask.ledgers.is_empty();
     let mut answer = Answer {
         nonce: ask.nonce,
         disk_incarnation: identity.disk_incarnation(),
@@ -663,6 +693,8 @@ pub(super) fn answer(
         after_bounds: state.edits.after_bounds.among(&after_counts),
         after_counts,
         ties: ties.into(),
+        tied_cells,
+        is_for_ties,
         totals: Vec::new(),
         bounds: Bounds::default(),
         roll_call: state.roll_call.stage(),
@@ -680,8 +712,11 @@ pub(super) fn answer(
         next_carried,
         summaries: Vec::new(),
     };
-    // Totals come with the last page of batches. Ahead of those they would look lost.
-    if answer.next_carried.is_none() {
+    if is_for_ties {
+        io.note("questions_answered_for_ties");
+        answer.totals = totals_of_cells(&answer.tied_cells, ask, state);
+    } else if answer.next_carried.is_none() {
+        // Totals come with the last page of batches. Ahead of those they would look lost.
         let State { ledgers, tree, .. } = state;
         ledgers.show_all(tree);
         answer.totals = tree.differences(&ask.totals);
@@ -693,6 +728,23 @@ pub(super) fn answer(
         answer.summaries = ledgers.answer_summaries(&ask.summaries, io.disk);
     }
     Some(answer)
+}
+
+/// The totals of some ties' cells, at each node that the asker holds too.
+fn totals_of_cells(tied: &[TiedCells], ask: &Ask, state: &mut State) -> Vec<(Node, Entries)> {
+    let State { ledgers, tree, .. } = state;
+    let slots = tied.iter().flat_map(|it| tree.cells.resolve(&it.cells)).map(|(slot, _)| slot);
+    let slots = Vec::from_iter(BTreeSet::from_iter(slots));
+    ledgers.show_to_reader(&slots, tree);
+    let mut totals = Vec::new();
+    for &(node, _) in &ask.totals {
+        if tree.has_node(node) {
+            let counted = slots.iter().map(|&slot| (slot, tree.total_of(node, slot)));
+            let counted = Vec::from_iter(counted.filter(|&(_, total)| total > 0));
+            totals.extend((!counted.is_empty()).then(|| (node, tree.cells.entries_of(counted))));
+        }
+    }
+    totals
 }
 
 impl Edge {

@@ -18,7 +18,7 @@ use super::{
         FoldedAnswer, FoldedAsk, Holding, MarksMessage, Offered, PactMessage, Position, Summary,
         SummaryAsk, SummaryPage,
     },
-    links::{Places, Session, Silent, TieNews},
+    links::{Places, Session, Silent, TieNews, TiedCells},
     outage::Progress,
     own_adds::Bounds,
     quorum::{Absences, LastingNote},
@@ -260,6 +260,8 @@ pub(super) struct Ask {
     pub is_catching_up: bool,
     /// For a read token that is older than the recent ones.
     pub wants_all_forebears: bool,
+    /// It wants only the ties, and so needs no totals but those that they stand for.
+    pub is_for_ties: bool,
 }
 
 #[derive(Debug)]
@@ -277,6 +279,10 @@ pub(super) struct Answer {
     pub after_bounds: DotSet,
     /// The sender's [ties](super::links::Ties) that the asker has not confirmed.
     pub ties: Box<DotSet>,
+    /// For those of them that stand for a few cells alone.
+    pub tied_cells: Vec<TiedCells>,
+    /// Its totals are only of those cells, so it does not bring all that its sender has.
+    pub is_for_ties: bool,
     pub totals: Vec<(Node, Entries)>,
     /// What the sender's reads see beyond those.
     pub bounds: Bounds,

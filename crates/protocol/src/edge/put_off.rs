@@ -46,7 +46,7 @@ impl PutOff {
         }
         let mut peers = self.messages.iter().map(|it| it.1).chain(io.links.ties.sources());
         let peer = peers.find(|&it| io.links.is_heard(it, io.now) && !catch_up.is_asking(it));
-        peer.into_iter().for_each(|peer| catch_up.request_edits(peer));
+        peer.into_iter().for_each(|peer| catch_up.request_ties(peer));
         self.asked = peer.map(|peer| (peer, io.now + io.links.detour_ms()));
     }
 

@@ -11,7 +11,7 @@ use driftwood_lattice::Lattice;
 use super::{
     Io, State,
     clients::calls::{take_admitted_rows, take_rows_of_twins, ties_a_count},
-    edits::{Enclosure, Grounds, rests_on_overlay},
+    edits::{Enclosure, Grounds, Permit, rests_on_overlay},
     ledger::Ledgers,
 };
 use crate::{Cell, Ticket, batch::BatchId};
@@ -123,6 +123,13 @@ fn release(id: BatchId, grounds: Grounds, state: &mut State, io: &mut Io) {
     // The batch of an earlier release, or one that was made again from its edit, has no tie.
     let lacks_tie =
         ties.is_empty() && !edits.seen().covers(&enclosure.dots()) && !enclosure.has_only_rows();
+    // A token that is not listed is named by its tie.
+    let follows_counts = |it: &Permit| !it.levels.is_empty() || it.earlier.intersects(&it.ties);
+    if !enclosure.permits.iter().any(follows_counts)
+        && let Some(updates) = Ledgers::updates_of(id, io.disk)
+    {
+        io.links.ties.note_updates(&ties, &updates);
+    }
     if edits.commit_enclosed(enclosure, grounds, tree, io).is_err() {
         io.note("messages_malformed");
     }

@@ -102,6 +102,34 @@ fn an_edit_in_order_brings_bounds_only_if_its_token_stands_for_some() -> Result<
     Ok(())
 }
 
+/// Plain adds keep changing many totals, so a comparison of them all would be long.
+#[test]
+fn writes_that_each_edit_and_add_show_whole_and_draw_only_their_own_totals() -> Result<()> {
+    let mut world = settled_tall(12)?;
+    let count = |world: &mut World, event| -> u64 {
+        (0..12).filter_map(|it| world.status(EdgeId(it)).events.get(event).copied()).sum()
+    };
+    let before = count(&mut world, "questions_answered");
+    for step in 0..1500 {
+        let (id, edge) = (step / 5, EdgeId((step / 5 * 7 % 12) as u16));
+        if step % 5 == 0 && id < 100 {
+            let write = Request::Write(operator(), vec![note(id), add(id)], Durability::Saved);
+            world.call(edge, write, Call::Operator(Job::Write(Vec::new())));
+            world.upload_keys_at(edge, id as u64, (0..200).map(|it| 1000 + it * id as u64));
+        }
+        world.run_for(2)?;
+        for (edge, id) in world.seats().flat_map(|edge| (0..100).map(move |id| (edge, id))) {
+            let halves = [note(id), add(id)].map(|it| world.shows(edge, &it));
+            assert!(halves[0] == halves[1], "edge {edge} shows a half of write {id}");
+            assert!(halves[0] || step < 1000, "edge {edge} lacks write {id}");
+        }
+    }
+    let answers = count(&mut world, "questions_answered") - before;
+    let for_ties = count(&mut world, "questions_answered_for_ties");
+    assert!(for_ties > 20 && 10 * for_ties >= 9 * answers, "{for_ties} of {answers}");
+    Ok(())
+}
+
 #[test]
 fn an_enclosed_edit_shows_without_its_edge_where_its_token_is_reached() -> Result<()> {
     for has_count_spread in [true, false] {

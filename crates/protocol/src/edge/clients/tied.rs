@@ -51,6 +51,9 @@ impl Tied {
         let first = make();
         let is_unshown = edit.is_some() && !state.ledgers.shows_counts_of(batch.id.ledger);
         let last = if is_unshown && is_ordered { make() } else { first };
+        if !is_ordered && let Ok(updates) = batch.updates() {
+            io.links.ties.note_updates(&DotSet::from_iter([first]), &updates);
+        }
         let mut permit = permit_for(order, first);
         permit.ties = DotSet::from_iter([first, last]);
 

@@ -61,7 +61,7 @@ use super::{
     Io, Tuning,
     links::{Links, Neighbours},
     tree::{Entries, Node, Tree},
-    tuning::{DETOUR_MS, RETRY_MS},
+    tuning::{DETOUR_MS, RETRY_MS, SILENCE_MS},
 };
 use crate::{
     Charter, EdgeId, Home, Layout, LedgerId, LedgerStatus, Mark, Millis, OpenError, Restores,
@@ -193,7 +193,8 @@ impl Ledgers {
         ledgers.shortfalls = Shortfalls::open(tree, io.disk)?;
         ledgers.load_former(tree, io.disk);
         ledgers.open_barrier(io);
-        ledgers.recopy(ledgers.pending.ids().collect(), io.now);
+        // Links take a while to come up, and their mates have nearly always got them.
+        ledgers.recopy(ledgers.pending.ids().collect(), io.now + SILENCE_MS - RETRY_MS);
         for id in Vec::from_iter(ledgers.pending.ids()) {
             match ledgers.keeps(id.ledger) {
                 true => ledgers.fold(id, tree, io),
@@ -333,12 +334,17 @@ impl Ledgers {
     /// The first keeper to get a batch sends it to its mates. Each keeper gives the others a
     /// [receipt](replication::receipts), and asks later if it has had none from them.
     fn pass_on(&mut self, batch: &Batch, from: Option<EdgeId>, io: &mut Io) {
-        let mates = &self.books[&batch.id.ledger].mates;
+        let book = &self.books[&batch.id.ledger];
+        let (mates, left_out) = (&book.mates, book.left_out());
         let is_first = from.is_none_or(|from| !mates.contains(&from));
         if let Some(held) = self.pending.get_mut(batch.id).filter(|_| !is_first) {
             held.source = from;
         }
-        let is_prompt = |mate| io.links.is_fresh(mate, io.now) && !io.links.is_suspect(mate, io.now);
+        let is_prompt = |mate| {
+            io.links.is_fresh(mate, io.now)
+                && !io.links.is_suspect(mate, io.now)
+                && left_out != Some(mate)
+        };
         // One answer makes it safe, so the other mate may store it with whatever it stores next.
         if let Some(&mate) = mates.iter().rfind(|&&it| is_first && is_prompt(it)) {
             io.links.press(mate);
@@ -348,6 +354,8 @@ impl Ledgers {
             let retry_queue = self.retry_queues.entry(mate).or_default();
             // Just after a start no link is alive yet, and a mate that is only asked thinks itself behind.
             let may_hear = io.links.is_alive(mate, io.now) || !io.links.is_suspect(mate, io.now);
+            // One that is left out will get the book instead.
+            let may_hear = may_hear && left_out != Some(mate);
             let has_room = !retry_queue.is_full() && !io.links.is_clogged(mate, io.now);
             if is_first && may_hear && has_room {
                 retry_queue.note_sent(batch.id, batch.bytes(), io.now);
@@ -358,7 +366,7 @@ impl Ledgers {
                     self.receipts.owe(mate, batch.id, false);
                 }
                 // Nobody else sends it to a mate that is only late, so a question would waste a round trip.
-                match is_first && io.links.is_alive(mate, io.now) {
+                match is_first && may_hear && io.links.is_alive(mate, io.now) {
                     true => retry_queue.plan(batch.id, RetryKind::Deliver, io.now),
                     false => retry_queue.plan(batch.id, RetryKind::Ask, settled_at(io.now)),
                 }
@@ -577,6 +585,7 @@ impl Ledgers {
             let is_traced = !catching_up && book.trace_past(tree, io);
             let is_closed = book.close(&mut tree.cells, io);
             let is_full = self.pending.weight_bytes(book.id) > self.tuning.unfolded_bytes;
+            book.watch_mates(is_full, &self.pending, io);
             let ledger = book.id;
             let can_fold = |partner, arrivals| {
                 let held = self.pending.held(ledger);

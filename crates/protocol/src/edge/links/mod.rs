@@ -24,7 +24,7 @@ pub(super) use neighbours::{Neighbours, Sibling};
 use parcels::Parcels;
 pub(super) use silences::{Silences, Silent};
 pub(super) use straggling::{LATE_EVIDENCE_MS, Straggling};
-pub(super) use ties::{TieNews, Ties};
+pub(super) use ties::{TieNews, TiedCells, Ties};
 pub(super) use window::Places;
 use window::Window;
 

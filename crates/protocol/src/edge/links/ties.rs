@@ -3,20 +3,24 @@
 //! A total does not say which writes it counts. So an edge that shows such a write takes its *tie*, and
 //! every message names the ties that its receiver has not confirmed. A receiver that lacks one
 //! [puts off](crate::edge::put_off) the totals and edits of that message, and asks for an answer. That
-//! has the sender's edits, totals and ties, and is merged in one step.
+//! has the sender's edits, totals and ties, and is merged in one step. A write that follows no counts needs only the
+//! totals of its own cells. So edges remember those for a while, and an answer has no others if it can do without.
 //!
 //! Invariant: an edge whose totals or tables have any part of a tied write has its tie. An edge with the
 //! tie shows all of the write, and all that its token stands for.
 //! Cost: none for a message while its receiver has every tie. A run of dots for each process that has made one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use driftwood_lattice::{Actor, Dot, DotSet, Lattice};
+use driftwood_lattice::{Actor, Dot, DotRun, DotSet, Lattice};
 
-use crate::{EdgeId, OpenError, Storage, storage::Space, stored};
+use crate::{EdgeId, OpenError, Storage, Updates, edge::tree::Entries, storage::Space, stored};
 
 /// Set in the actor of a tie whose write, or whose token, only an [overlay](crate::edge::tree::Scope) shows.
 const NEEDS_BOUNDS: u64 = 1;
+/// The cells of so many ties are remembered, and at most so many for each. Others take a comparison of all totals.
+const REMEMBERED_MAX: usize = 4096;
+const CELLS_MAX: usize = 64;
 
 #[derive(Default)]
 pub(in crate::edge) struct Ties {
@@ -29,6 +33,16 @@ pub(in crate::edge) struct Ties {
     named: BTreeMap<EdgeId, DotSet>,
     /// The peers that may be waiting to hear that this edge has their ties.
     owed_word: BTreeSet<EdgeId>,
+    cells: BTreeMap<Dot, Entries>,
+    /// The keys of `cells`, oldest first.
+    remembered: VecDeque<Dot>,
+}
+
+/// A tie that stands for edits, and for the totals of these cells alone.
+#[derive(Debug)]
+pub(in crate::edge) struct TiedCells {
+    pub tie: Dot,
+    pub cells: Entries,
 }
 
 /// What one message says of ties.
@@ -78,6 +92,35 @@ impl Ties {
                 self.owed_word.insert(peer);
             }
         }
+    }
+
+    /// The writes with these `ties` follow no counts, so those stand for no totals but of their `updates`.
+    pub fn note_updates(&mut self, ties: &DotSet, updates: &Updates) {
+        let Some(ones) = [1; CELLS_MAX].get(..updates.cells().len()) else { return };
+        let cells = Entries::listed(updates.cells(), ones);
+        for tie in ties.iter().take(REMEMBERED_MAX) {
+            self.remember(TiedCells { tie, cells: cells.clone() });
+        }
+    }
+
+    pub fn remember(&mut self, TiedCells { tie, cells }: TiedCells) {
+        if self.cells.insert(tie, cells).is_none() {
+            self.remembered.push_back(tie);
+        }
+        if self.remembered.len() > REMEMBERED_MAX {
+            self.remembered.pop_front().into_iter().for_each(|it| _ = self.cells.remove(&it));
+        }
+    }
+
+    /// The cells of `ties` as far as they are remembered, and whether that is for all of them.
+    pub fn cells_of(&self, ties: &DotSet) -> (Vec<TiedCells>, bool) {
+        let mut known = Vec::new();
+        for DotRun { actor, first, last } in ties.runs() {
+            let of_run = self.cells.range(Dot { actor, seq: first }..=Dot { actor, seq: last });
+            known.extend(of_run.map(|(&tie, cells)| TiedCells { tie, cells: cells.clone() }));
+        }
+        let has_all = known.len() as u64 == ties.len();
+        (known, has_all)
     }
 
     /// Forgets what an earlier run of `peer` has said.

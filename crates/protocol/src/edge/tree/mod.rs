@@ -311,6 +311,10 @@ impl Tree {
         slots.iter().map(|&slot| values.get(slot)).collect()
     }
 
+    pub fn has_node(&self, node: Node) -> bool {
+        self.places.contains_key(&node)
+    }
+
     /// The digests of each node that `peer` holds too.
     pub fn describe(&mut self, peer: EdgeId) -> Vec<(Node, Buckets)> {
         self.shared_with(peer).into_iter().map(|node| (node, self.buckets(node))).collect()

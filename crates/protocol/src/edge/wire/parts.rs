@@ -9,7 +9,7 @@ use crate::{
         currency::Lead,
         gather::Gathered,
         incarnation_history::{Forebears, Revision},
-        links::Session,
+        links::{Session, TiedCells},
         message::{Answer, Ask, Hello, Resting},
         outage::Progress,
         own_adds::Bounds,
@@ -36,14 +36,16 @@ fields!(CallStage => proto::CallStage { epoch, called, completed, depth, promoti
 
 fields!(Ask => proto::Ask {
     nonce, charter_digest, edits: needed, totals, ledgers, summaries, carried_from, held,
-    is_catching_up, wants_all_forebears, more_held, takes_outdated,
+    is_catching_up, wants_all_forebears, more_held, takes_outdated, is_for_ties,
 });
 fields!(Answer => proto::Answer {
     nonce, disk_incarnation, forebears, has_more_forebears, charter, edits, totals, bounds: needed,
     ledgers, roll_call: needed, disk_incarnations: maybe_opaque, credit: needed, is_caught_up,
     vouches, absences, carried, has_third_copies, next_carried, summaries,
     after_counts: defaulted, after_bounds: defaulted, ties: defaulted, lasting_notes,
+    tied_cells, is_for_ties,
 } unused { proofs });
+fields!(TiedCells => proto::TiedCells { tie: needed, cells: opaque });
 fields!(Revision => proto::Revision { disk_incarnation, number });
 fields!(Credit => proto::Credit { hops, is_founding });
 fields!(Bounds => proto::Bounds { totals, future_ledger });

@@ -36,6 +36,10 @@ impl Ledgers {
         PendingLog::load(id, disk).map(|batch| batch.edits)
     }
 
+    pub fn updates_of(id: BatchId, disk: &mut dyn Storage) -> Option<crate::Updates> {
+        PendingLog::load_updates(id, disk).map(|(_, updates)| updates)
+    }
+
     /// The stamps whose writes its book will count of a batch, if it has counted the rest already.
     pub fn partly_admitted(&self, id: BatchId) -> Option<Runs> {
         let book = self.books.get(&id.ledger)?;

@@ -3,6 +3,7 @@
 pub(super) mod adoption;
 pub(super) mod given_up;
 pub(super) mod histories;
+mod laggard;
 pub(super) mod late_copy;
 pub(super) mod moving;
 pub(super) mod pact;

@@ -1,4 +1,4 @@
-//! How two keepers go on folding while the third is silent, perhaps for good.
+//! How two keepers go on folding while the third is silent, perhaps for good, or [cannot keep up](super::laggard).
 //!
 //! Two folded states merge only if one keeper has all that is in both. So at most one pair may fold
 //! by itself, and it must have everything. Each of the two *pledges* itself to the other, on disk,
@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 
+use super::laggard::Watch;
 use crate::{
     EdgeId, Millis,
     edge::{
@@ -59,6 +60,7 @@ pub(in crate::edge::ledger) struct Talks {
     /// For a bound keeper: the batches that came before this many may be folded at the third keeper.
     /// It is 0 once the pair can fold them all.
     earlier_arrivals: Option<u64>,
+    pub(super) watch: Watch,
 }
 
 impl Talks {
@@ -170,7 +172,7 @@ impl Book {
         let wish = self.wish(io);
         self.talks.wish_at = wish.map(|_| self.talks.wish_at.unwrap_or(io.now + HESITATION_MS));
         if let Pact::Pledged(partner) | Pact::Bound(partner) = self.pact()
-            && self.mates.iter().any(|&mate| mate != partner && io.links.is_alive(mate, io.now))
+            && self.mates.iter().any(|&mate| mate != partner && self.takes_part(mate, io))
         {
             self.apply_and_save(Event::Parting(partner), cells, io.disk);
         }
@@ -231,11 +233,15 @@ impl Book {
         }
     }
 
+    fn takes_part(&self, mate: EdgeId, io: &Io) -> bool {
+        io.links.is_alive(mate, io.now) && self.laggard() != Some(mate)
+    }
+
     /// The one mate that answers, if the other does not and this keeper is free to pledge.
     fn wish(&self, io: &Io) -> Option<EdgeId> {
         let [first, second] = self.mates[..] else { return None };
 
-        match [first, second].map(|mate| io.links.is_alive(mate, io.now)) {
+        match [first, second].map(|mate| self.takes_part(mate, io)) {
             [true, false] if self.is_whole() => Some(first),
             [false, true] if self.is_whole() => Some(second),
             _ => None,
@@ -249,7 +255,10 @@ impl Book {
             Pact::Bound(_) => None,
             Pact::Ending(partner) => Some((partner, PactMessage::Parting(self.talks.ticket))),
         };
-        let behind = self.behind().iter().filter(|&&mate| io.links.is_alive(mate, io.now));
+        // A laggard could not catch up with a pair that is folding.
+        let may_catch_up = |mate| self.takes_part(mate, io) || self.left_out() != Some(mate);
+        let behind = self.behind().iter();
+        let behind = behind.filter(|&&it| io.links.is_alive(it, io.now) && may_catch_up(it));
         let behind =
             behind.map(|&mate| (mate, PactMessage::YouAreBehind(self.talks.behind_ticket)));
         for (mate, message) in Vec::from_iter(about_pact.into_iter().chain(behind)) {

@@ -152,6 +152,7 @@ impl Ledgers {
     /// After a start, nothing is known of other disks.
     pub(in crate::edge::ledger) fn open_barrier(&mut self, io: &mut Io) {
         self.barrier.is_marked = io.disk.get(&mark_key()).is_some();
+        self.barrier.search.start = (io.now, self.pending.arrivals);
         for id in Vec::from_iter(self.pending.ids()) {
             if self.barrier.is_marked || self.shows(id) || self.has_edits(id) {
                 self.expose(id, io.now + DETOUR_MS, io);

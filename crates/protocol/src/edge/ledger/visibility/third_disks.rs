@@ -19,7 +19,7 @@ use crate::{
         Io,
         ledger::Ledgers,
         links::Session,
-        tuning::{POLL_MS, RETRY_MS, ROUND_MS},
+        tuning::{DETOUR_MS, POLL_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
     },
 };
 
@@ -31,6 +31,9 @@ const DOUBLINGS_MAX: usize = 3;
 const SOURCES_WAITS: Millis = 4;
 /// After so many stand-ins, any edge that waits for totals may be the next, linked or not.
 const LINKED_TRIES: usize = 2;
+/// After a start, how long the links to the mates may take to come up, and the mates to answer for the whole log.
+const LINKS_UP_MS: Millis = SILENCE_MS;
+const MATES_ANSWER_MS: Millis = 3 * SILENCE_MS;
 
 #[derive(Default)]
 pub(super) struct Search {
@@ -44,6 +47,8 @@ pub(super) struct Search {
     absent: Vec<EdgeId>,
     /// Until when each mate is taken to be finding third disks.
     announcing_until: BTreeMap<EdgeId, Millis>,
+    /// When the edge started, and how many batches were on its disk.
+    pub start: (Millis, u64),
 }
 
 /// How far the search for one batch has come.
@@ -200,8 +205,15 @@ impl Ledgers {
         if is_straggling_among(mates, holders, io) {
             return Step::Wait(io.now + detour_ms);
         }
-        let is_expected = |it: &&EdgeId| {
-            io.now < quest.patient_until && !holders.contains(it) && is_answering(**it, io)
+        if self.is_left_from_last_run(id, io) {
+            return Step::Wait(io.now + DETOUR_MS);
+        }
+        let left_out = self.books.get(&id.ledger).and_then(|book| book.left_out());
+        let is_expected = |&&it: &&EdgeId| {
+            io.now < quest.patient_until
+                && !holders.contains(&it)
+                && is_answering(it, io)
+                && left_out != Some(it)
         };
         let expected = mates.iter().filter(is_expected).count();
         let copies = copies_of(id, &self.layout, io.links).count();
@@ -216,6 +228,19 @@ impl Ledgers {
             _ if self.source_of(id).is_some_and(is_left_to) => Step::Wait(io.now + detour_ms),
             count => Step::Send(count),
         }
+    }
+
+    /// Whether a batch was on the disk at the start, and its mates may yet say that they have it.
+    ///
+    /// They nearly always do, and have often folded it. Sent to stand-ins, the whole log would hold up their answers.
+    fn is_left_from_last_run(&self, id: BatchId, io: &Io) -> bool {
+        let (opened_at, arrivals) = self.barrier.search.start;
+        let mates = self.mates_for(id);
+        let are_there = mates.iter().all(|&it| io.links.is_alive(it, io.now));
+        let wait_ms = if are_there { MATES_ANSWER_MS } else { LINKS_UP_MS };
+        io.now < opened_at + wait_ms
+            && mates.len() >= COPIES
+            && self.pending.get(id).is_some_and(|it| it.arrival < arrivals)
     }
 
     /// An edge that waits for totals may be any carrier, so it comes last.
@@ -260,6 +285,6 @@ impl Ledgers {
             return io.now + POLL_MS;
         }
         quest.tries += 1;
-        io.now + (io.links.detour_ms() << (quest.tries - 1).min(DOUBLINGS_MAX))
+        io.now + io.links.detour_ms().max(DETOUR_MS << (quest.tries - 1).min(DOUBLINGS_MAX))
     }
 }
