@@ -28,8 +28,8 @@ pub(super) struct Metered<T> {
     /// about that: TLS sends some unasked.
     carried_at: Instant,
     is_sending: bool,
-    /// Until the first read, if the handshakes have been given less than the usual silence: how much.
-    hurried_to: Option<Duration>,
+    /// How long the handshakes may take, until the first read.
+    connect_within: Option<Duration>,
 }
 
 impl Meter {
@@ -61,8 +61,7 @@ impl<T: Transport> Connector<T> for Meter {
         details: &ConnectionDetails,
         inner: Option<T>,
     ) -> Result<Option<Self::Out>, Error> {
-        let timeouts = details.config.timeouts();
-        let hurried_to = timeouts.connect.filter(|&it| Some(it) < timeouts.per_read);
+        let connect_within = details.config.timeouts().connect;
         // A tunnel runs inside the connection to the proxy, which has been through here already.
         Ok(inner.map(|transport| match details.config.proxy() {
             Some(_) => Either::A(transport),
@@ -71,7 +70,7 @@ impl<T: Transport> Connector<T> for Meter {
                 meter: self.clone(),
                 carried_at: Instant::now(),
                 is_sending: false,
-                hurried_to,
+                connect_within,
             }),
         }))
     }
@@ -106,7 +105,9 @@ impl<T: Transport> Transport for Metered<T> {
         if self.meter.has_ended.load(Relaxed) {
             return Err(Error::ConnectionFailed);
         }
-        if let Some(limit) = self.hurried_to.take() {
+        // Only a sync's first attempt gives the handshakes less than the usual silence.
+        let is_hurried = |limit: &Duration| timeout.per_read.is_some_and(|it| *limit < *it);
+        if let Some(limit) = self.connect_within.take().filter(is_hurried) {
             let connected_in = limit.saturating_sub(*timeout.after);
             timeout.after = first_answer_limit(limit, connected_in).min(*timeout.after).into();
         }

@@ -46,20 +46,10 @@ impl World {
         nonce: u64,
         keys: impl Iterator<Item = u64>,
     ) {
-        self.upload_keys_for(LedgerId(0), edge, nonce, keys);
-    }
-
-    pub(super) fn upload_keys_for(
-        &mut self,
-        ledger: LedgerId,
-        edge: EdgeId,
-        nonce: u64,
-        keys: impl Iterator<Item = u64>,
-    ) {
         let updates = Vec::from_iter(keys.map(impression));
         let (base, version, downloads, unreflected, check, takes_packs, relay) = Default::default();
         let updates = Updates::pack(&updates).encode();
-        let uploads = vec![Upload { ledger, nonce, base, updates, withdrawn: 0 }];
+        let uploads = vec![Upload { ledger: LedgerId(0), nonce, base, updates, withdrawn: 0 }];
         let request = SyncRequest {
             sdk: Default::default(),
             version,

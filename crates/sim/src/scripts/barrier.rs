@@ -238,6 +238,21 @@ fn under_steady_load_counts_spread_and_roamers_hardly_wait() -> Result<()> {
 }
 
 #[test]
+fn a_roamer_does_not_wait_for_a_keeper_whose_connections_have_been_reset() -> Result<()> {
+    for dead in [A, B, C] {
+        let mut world = settled(6)?;
+        world.run_for(3000)?;
+        world.inject(Fault::Kill, dead, 0, 600_000)?;
+        let now = world.now;
+        let others = world.edges.iter_mut().filter_map(|it| it.process.as_mut());
+        others.for_each(|it| it.edge.note_broken_link(now, dead));
+        let waited_ms = world.time_a_return(D)?;
+        assert!(waited_ms < 200, "{waited_ms} ms without {dead}");
+    }
+    Ok(())
+}
+
+#[test]
 fn an_add_that_an_edge_only_shows_leaves_it_only_with_its_write() -> Result<()> {
     let mut world = settled(6)?;
     let stamp = world.prepare_add(A, 5)?;

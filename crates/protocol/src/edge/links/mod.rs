@@ -94,6 +94,7 @@ struct Peer {
     /// As of its last hello.
     is_caught_up: bool,
     is_straggling: bool,
+    is_ahead: bool,
     /// Until when it is known to hear us too.
     alive_until: Millis,
     /// What is left of [`HEALING_MS`] since the link came alive. It passes half as fast at a slow edge.
@@ -310,6 +311,7 @@ impl Links {
         let peer = self.peers.entry(from).or_default();
         peer.is_caught_up = hello.is_caught_up && !hello.is_backlogged;
         peer.is_straggling = hello.is_straggling;
+        peer.is_ahead = hello.backlog_age_ms >= 2 * ROUND_MS;
         if hello.needs_you {
             peer.needs_us_until = now + SILENCE_MS + self.patience_ms;
         }
@@ -363,6 +365,11 @@ impl Links {
     /// Whether the last hello from `edge` said that it is a [straggler](Straggling).
     pub fn is_straggler(&self, edge: EdgeId) -> bool {
         self.peers.get(&edge).is_some_and(|peer| peer.is_straggling)
+    }
+
+    /// Whether the last hello from `mate` said that this edge has for seconds lacked some of its batches.
+    pub fn is_ahead(&self, mate: EdgeId) -> bool {
+        self.peers.get(&mate).is_some_and(|peer| peer.is_ahead)
     }
 
     /// Whether `edge` straggles, and this edge does not. Among stragglers, to go around one only adds work.

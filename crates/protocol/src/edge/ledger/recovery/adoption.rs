@@ -253,11 +253,11 @@ impl Book {
     ///
     /// Not while its mates could fold without it, in a pact: their state and its own would never merge.
     /// But if two keepers may have lost their disks, a third copy that [comes late](super::late_copy) is
-    /// taken while all the mates answer.
+    /// taken while all the mates answer, and none may take this keeper for a [laggard](super::laggard).
     pub(super) fn may_adopt_given_up(&self, io: &Io) -> bool {
         let may_have_lost = (!self.doubted().is_empty() || self.recovery_log.is_some())
             && self.pact() == Pact::None
-            && self.mates.iter().all(|&mate| io.links.is_fresh(mate, io.now));
+            && self.mates.iter().all(|&it| io.links.is_fresh(it, io.now) && !io.links.is_ahead(it));
         let is_free = self.mates.len() < 2 || may_have_lost;
         self.is_settled() && (self.past() == Past::Known && is_free || self.is_destroyed())
     }

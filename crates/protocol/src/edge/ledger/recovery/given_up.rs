@@ -25,6 +25,8 @@ use crate::{
 
 /// A page is then about 80 KB.
 const PAGE_MARKS: usize = 4096;
+/// Pages grow from this. One is repeated every second to a keeper that is behind, and as a rule that is the first.
+const FIRST_PAGE_MARKS: usize = 64;
 /// Between copies of the whole book to one keeper, which may be unable to use it.
 const RESEND_MS: u64 = 10_000;
 
@@ -94,6 +96,10 @@ impl Check {
     fn new(reached: usize, io: &mut Io) -> Self {
         Self { reached, nonce: io.links.nonce(), ask_at: io.now, send_at: io.now }
     }
+
+    fn page_marks(&self) -> usize {
+        (3 * self.reached).clamp(FIRST_PAGE_MARKS, PAGE_MARKS)
+    }
 }
 
 impl Ledgers {
@@ -125,7 +131,7 @@ impl Ledgers {
                         || !io.links.is_heard(keeper, io.now))
                 {
                     check.ask_at = io.now + RETRY_MS;
-                    let page = marks.iter().skip(check.reached).take(PAGE_MARKS);
+                    let page = marks.iter().skip(check.reached).take(check.page_marks());
                     let marks = page.map(|(writer, span)| (writer, span.run())).collect();
                     let ask = MarksMessage::Ask(MarksAsk { nonce: check.nonce, marks });
                     io.send(keeper, Message::Marks(ledger, ask));
@@ -181,7 +187,7 @@ impl Ledgers {
                 }
             }
             (MarksMessage::Reached(nonce), _, Some((_, check))) if check.nonce == nonce => {
-                *check = Check::new(check.reached + PAGE_MARKS, io);
+                *check = Check::new(check.reached + check.page_marks(), io);
             }
             (MarksMessage::Want(ask), _, Some((book, check))) if check.send_at <= io.now => {
                 check.send_at = io.now + RESEND_MS;
