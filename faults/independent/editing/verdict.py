@@ -33,7 +33,12 @@ class Judge:
         self.reads = [read for read in self.of["read"] if read["ok"]]
         self.agreements = [quiet for quiet in self.of["quiet"] if not quiet["faults"]]
         listed = [row for read in self.reads for row in read.get("undelivered", ()) if row["reason"] == "overruled"]
-        self.reported = {row["new_born"] for row in listed if row.get("new_born")}
+        self.reported_at = {
+            row["new_born"]: read["start"]
+            for read in sorted(self.reads, key=lambda it: -it["start"])
+            for row in read.get("undelivered", ())
+            if row["reason"] == "overruled" and row.get("new_born")
+        }
         # A call whose insert is overruled is listed whole, and counts nowhere.
         self.declined = {row["key1"] for row in listed if row["variable"] == "marks"}
         self.births: dict[int, int] = {}
@@ -249,11 +254,12 @@ class Judge:
 
     def overruled(self) -> None:
         """A phone's insert that is gone, and that no write can have replaced, is reported. The latest stands."""
-        reported = self.reported
+        reported = self.reported_at
         replaced = {value for write in self.writes.values() for value in self.replaced(write)}
         for quiet in self.agreements:
             for form in quiet["rows"]["forms"]:
-                self.hold("only_losers_overruled", form["born"] not in reported, f"at {quiet['start']}: {form['born']}")
+                is_right = form["born"] not in reported or self.may_lose(form, quiet["start"], reported[form["born"]])
+                self.hold("only_losers_overruled", is_right, f"at {quiet['start']}: {form['born']}")
             self.latest_stands(quiet)
         for number, write in self.writes.items():
             end = next((it["start"] for it in self.agreements if it["start"] > write["end"]), None)
@@ -264,6 +270,14 @@ class Judge:
             stands = any(form["born"] == number for form in quiet["rows"]["forms"])
             if not (stands or ("born", number) in replaced or any(unsure)):
                 self.hold("overruled_is_reported", number in reported, f"{write['node']}: insert {number}")
+
+    def may_lose(self, form: Row, start: float, end: float) -> bool:
+        """Whether an insert of its key began in that time, whose writer is not known to have seen this form."""
+        return any(
+            start < write["start"] < end and ("born", form["born"]) not in self.replaced(write)
+            for write in self.rivals(self.writes[form["born"]])
+            if write["update"]["kind"] == "insert"
+        )
 
     def latest_stands(self, quiet: Entry) -> None:
         """With right clocks, a key's last insert is its row, unless a delete has seen it."""

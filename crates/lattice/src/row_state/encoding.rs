@@ -1,12 +1,13 @@
 //! A state as bytes: the row as storage version 11 wrote it, and then a *tail*, which that version skips.
 //!
 //! So its edges, devices and exporters read every state, and its own are those that have no tail.
+//! The parts' lines follow the tail, if any has one.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Birth, Cells, Name, Origin, Part, RowState};
+use super::{Birth, Cells, Line, Name, Origin, Part, RowState};
 use crate::table::ColumnId;
 
 /// A cell's time counts from its row's birth, so that of an insert takes one byte.
@@ -81,7 +82,14 @@ impl<V: Clone + Ord + Serialize + DeserializeOwned> RowState<V> {
             Some((&Name { birth: Some(birth), .. }, _)) => Tail::Update(birth),
             _ => Tail::Parts(self.parts.iter().map(packed).collect()),
         };
-        postcard::to_extend(&tail, bytes).expect("a tail serializes")
+        let bytes = postcard::to_extend(&tail, bytes).expect("a tail serializes");
+        if self.parts.values().all(|it| it.line.is_none()) {
+            return bytes;
+        }
+        self.parts.iter().fold(bytes, |bytes, (name, part)| {
+            let line = part.line.as_ref().and_then(|it| it.mirrored(name.born()));
+            postcard::to_extend(&line, bytes).expect("a line serializes")
+        })
     }
 
     /// Reads what [`Self::encode`] or version 11 wrote.
@@ -91,7 +99,8 @@ impl<V: Clone + Ord + Serialize + DeserializeOwned> RowState<V> {
         if tail.is_empty() {
             return Some(Self::of_version_11(row, cells));
         }
-        let mut state = match postcard::from_bytes(tail).ok()? {
+        let (tail, mut lines) = postcard::take_from_bytes(tail).ok()?;
+        let mut state = match tail {
             Tail::Row(origin) => Self::of(row, origin, cells),
             Tail::Update(birth) => {
                 Self::of(Name { birth: Some(birth), ..row }, Origin::Awaited, cells)
@@ -99,11 +108,20 @@ impl<V: Clone + Ord + Serialize + DeserializeOwned> RowState<V> {
             Tail::Parts(parts) => {
                 let value = |id, own: Option<V>| own.or_else(|| Some(cells.get(&id)?.1.clone()));
                 let part = |(name, origin, packed)| {
-                    Some((name, Part { origin, cells: unpack(name, packed, value)? }))
+                    Some((name, Part { origin, line: None, cells: unpack(name, packed, value)? }))
                 };
                 Self { parts: parts.into_iter().map(part).collect::<Option<_>>()? }
             }
         };
+        for (name, part) in &mut state.parts {
+            if !lines.is_empty() {
+                let line: Option<Line>;
+                (line, lines) = postcard::take_from_bytes(lines).ok()?;
+                if let Some(line) = line {
+                    part.line = Some(line.mirrored(name.born())?);
+                }
+            }
+        }
         let is_sound = state.parts.iter().all(|(&name, part)| part.suits(name));
         state.prune();
         is_sound.then_some(state)
@@ -114,8 +132,11 @@ impl<V: Clone + Ord + Serialize + DeserializeOwned> RowState<V> {
         let updates = cells.iter().filter(|it| row.birth.is_none() || it.1.0 > row.born());
         let updates = Cells::from_iter(updates.map(|(&id, cell)| (id, cell.clone())));
         let parts = [
-            (Name { birth: None, ..row }, Part { origin: Origin::Awaited, cells: updates }),
-            (row, Part { origin: Origin::Old, cells }),
+            (
+                Name { birth: None, ..row },
+                Part { origin: Origin::Awaited, line: None, cells: updates },
+            ),
+            (row, Part { origin: Origin::Old, line: None, cells }),
         ];
         Self { parts: BTreeMap::from_iter(parts.into_iter().filter(|it| it.1.suits(it.0))) }
     }
@@ -125,6 +146,7 @@ impl<V> Part<V> {
     /// Whether some writes could give it that `name`.
     fn suits(&self, name: Name) -> bool {
         self.cells.values().all(|it| it.0 >= name.born())
+            && (self.line.is_none() || matches!(self.origin, Origin::After { .. }))
             && match self.origin {
                 Origin::Awaited => !name.is_deleted() && !self.cells.is_empty(),
                 _ => name.life > 0 && (name.birth.is_some() || name.is_deleted()),

@@ -1,7 +1,7 @@
 //! What has become of a write, as far as the state of its key tells.
 //!
 //! A state has no list of the writes that it has beaten, so it cannot always tell whether the winner had seen one.
-//! An insert says which it has replaced, and where that line began. That decides all but long lines of rivals.
+//! An insert says which it has replaced, where that line began, and [which devices](super::line) were last in it.
 
 use super::{Birth, Name, Origin, RowState};
 use crate::Lattice;
@@ -68,6 +68,10 @@ impl<V: Clone + Ord> RowState<V> {
         let roots = origin.root(row).zip(own_origin.root(name));
         let is_own = row.birth.map(Birth::writer) == name.birth.map(Birth::writer)
             && origin.root(row) == own_origin.root(name);
+        let descends = || {
+            let is_signed = write.line_of(name)?.has(name.birth?) == Some(true);
+            self.line_of(row).filter(|_| is_signed)?.has(name.birth?)
+        };
         match origin {
             // An insert does not say whether it has seen the row, or its delete.
             _ if name.is_deleted() => Fate::Beaten,
@@ -78,7 +82,11 @@ impl<V: Clone + Ord> RowState<V> {
             Origin::First => Fate::Overruled,
             _ if roots.is_some_and(|(ours, theirs)| ours != theirs) => Fate::Overruled,
             _ if roots.is_some() && own_origin == Origin::First => Fate::Replaced,
-            _ => Fate::Beaten,
+            _ => match descends() {
+                Some(true) => Fate::Replaced,
+                Some(false) => Fate::Overruled,
+                None => Fate::Beaten,
+            },
         }
     }
 

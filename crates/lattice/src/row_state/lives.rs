@@ -75,7 +75,7 @@ impl<V: Clone + Ord> RowState<V> {
         let Some((row, origin)) = self.shown().filter(|_| self.parts.len() > 1) else { return };
         let cells = self.cells().into_iter().map(|(column, cell)| (column, cell.clone()));
         let cells = super::Cells::from_iter(cells);
-        let latest = self.latest().map(|it| it.0);
+        let (latest, line) = (self.latest().map(|it| it.0), self.line_of(row).cloned());
         let last = self.arrived().next_back().map_or(row, |it| it.0);
         self.parts.retain(|name, part| {
             if name.birth.is_none() && name.life == row.life {
@@ -90,7 +90,7 @@ impl<V: Clone + Ord> RowState<V> {
         // In a later life an old insert would seem to have seen what it has not.
         let name =
             latest.filter(|it| origin == Origin::Old && it.rank() == row.rank() && row != last);
-        self.parts.insert(name.unwrap_or(row), Part { origin, cells });
+        self.parts.insert(name.unwrap_or(row), Part { origin, line, cells });
         self.prune();
     }
 }

@@ -23,6 +23,7 @@
 
 mod encoding;
 mod fate;
+mod line;
 mod lives;
 
 use std::collections::BTreeMap;
@@ -30,6 +31,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::fate::Fate;
+use self::line::Line;
 use crate::{Lattice, table::ColumnId};
 
 /// What is known of one key. A write is a small state too.
@@ -61,6 +63,8 @@ struct Name {
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Part<V> {
     origin: Origin,
+    /// Only an insert that has replaced another has one, and its delete.
+    line: Option<Line>,
     cells: Cells<V>,
 }
 
@@ -125,7 +129,9 @@ impl<V: Clone + Ord> RowState<V> {
             Origin::After { parent, root: origin.root(name) }
         });
         let name = Name { life: self.life_of_insert(time), birth: Some(birth) };
-        Self::of(name, origin, values.into_iter().map(|(id, it)| (id, (time, it))).collect())
+        let line = self.shown().map(|(name, origin)| Line::after(name, origin, self.line_of(name)));
+        let cells = values.into_iter().map(|(id, it)| (id, (time, it))).collect();
+        Self { parts: [(name, Part { origin, line, cells })].into() }
     }
 
     /// The write that changes some columns. `None` unless the row [is present](Self::is_present).
@@ -145,8 +151,10 @@ impl<V: Clone + Ord> RowState<V> {
     /// The write that removes the row. `None` unless it [is present](Self::is_present).
     pub fn delete(&self) -> Option<Self> {
         let life = self.shown().filter(|it| !it.0.is_deleted())?.0.life.checked_add(1)?;
-        let (Name { birth, .. }, origin) = self.latest()?;
-        Some(Self::of(Name { life, birth }, origin.max(Origin::Unknown), Cells::new()))
+        let (name, origin) = self.latest()?;
+        let (origin, line) = (origin.max(Origin::Unknown), self.line_of(name).cloned());
+        let part = Part { origin, line, cells: Cells::new() };
+        Some(Self { parts: [(Name { life, ..name }, part)].into() })
     }
 
     /// The same row, as an insert that every other beats. Nothing if there is no row.
@@ -216,7 +224,7 @@ impl<V: Clone + Ord> RowState<V> {
     }
 
     fn of(name: Name, origin: Origin, cells: Cells<V>) -> Self {
-        Self { parts: [(name, Part { origin, cells })].into() }
+        Self { parts: [(name, Part { origin, line: None, cells })].into() }
     }
 
     /// The inserts and deletes that have come, in the order of their lives.
@@ -262,11 +270,15 @@ impl<V: Clone + Ord> RowState<V> {
 impl<V: Clone + Ord> Lattice for RowState<V> {
     fn merge(&mut self, other: &Self) -> bool {
         let mut raised = Vec::new();
-        for (&name, Part { origin, cells }) in &other.parts {
-            let empty = || Part { origin: Origin::Awaited, cells: Cells::new() };
+        for (&name, Part { origin, line, cells }) in &other.parts {
+            let empty = || Part { origin: Origin::Awaited, line: None, cells: Cells::new() };
             let part = self.parts.entry(name).or_insert_with(empty);
             if part.origin < *origin {
                 part.origin = *origin;
+                raised.push((name, None));
+            }
+            if part.line < *line {
+                part.line.clone_from(line);
                 raised.push((name, None));
             }
             for (&column, cell) in cells {

@@ -196,7 +196,7 @@ impl Device {
             let is_closed = self.holder().has_closed(id, &key);
             let known =
                 known.entry((id, key)).or_insert_with_key(|it| self.holder().row_state(id, &it.1));
-            if let Some(write) = RowWrite::of_edit(
+            if let Some(mut write) = RowWrite::of_edit(
                 table,
                 edit,
                 known,
@@ -204,6 +204,9 @@ impl Device {
                 clock_ms.max(after_ms),
                 self.inserter(),
             )? {
+                if !table.is_local() {
+                    write.state.sign();
+                }
                 known.merge(&write.state);
                 writes.push(write);
             }
@@ -288,10 +291,11 @@ impl Device {
                 .then_some(Fate::Overruled),
             };
             for write in standing(writes).filter(|it| stage(it) != Stage::Refused && is_sent) {
-                // Whoever has beaten an update or a delete may well have seen it.
+                // Whoever has beaten it may well have seen it. But version 11 says neither that, nor
+                // whether an insert had lost when it came.
                 let is_lost = |it| match it {
                     Fate::Stands | Fate::Replaced => false,
-                    Fate::Beaten => write.state.is_present(),
+                    Fate::Beaten => write.state.is_present() && sent.is_old(),
                     Fate::Waits | Fate::Overruled => true,
                 };
                 if fate(write).is_some_and(is_lost) {

@@ -259,6 +259,35 @@ fn an_insert_that_others_have_updated_is_reported_when_it_loses_after_its_sync()
     assert_eq!([ada.overruled(), bo.overruled()], ["insert red 2 first true", ""]);
 }
 
+/// Two tills and a server save form 1 in turn. Each has seen the save before its own.
+fn save_often(cluster: &mut Cluster, from_ms: u64) {
+    let mut tills = ["cy", "di"].map(|name| worker(name, "red"));
+    for round in 0..40 {
+        let till = &mut tills[round % 2];
+        till.catch_up(cluster, 0);
+        till.edit(from_ms + round as u64, insert(1, "till"));
+        till.catch_up(cluster, 0);
+        cluster.edit(0, insert(1, "server"));
+    }
+}
+
+#[test]
+fn an_insert_is_reported_after_any_number_of_saves_only_if_none_had_seen_it() {
+    for is_seen in [false, true] {
+        let (mut cluster, mut ada, mut bob) = two_with_a_form();
+        ada.edit(10_000, insert(1, "ada"));
+        ada.catch_up(&mut cluster, 0);
+        if is_seen {
+            bob.catch_up(&mut cluster, 0);
+        }
+        bob.edit(20_000, insert(1, "bob"));
+        bob.catch_up(&mut cluster, 0);
+        save_often(&mut cluster, 30_000);
+        ada.catch_up(&mut cluster, 0);
+        assert_eq!(ada.overruled(), if is_seen { "" } else { "insert red 1 ada false" });
+    }
+}
+
 #[test]
 fn a_thousand_writers_of_one_key_lose_nothing_in_silence() {
     let (mut cluster, _, mut bo) = two_with_a_form();

@@ -55,7 +55,10 @@ fn row(state: &State) -> Option<Vec<usize>> {
 fn perform(known: &State, act: Act, clock: u64, number: usize) -> Option<State> {
     match act {
         Act::Insert => {
-            Some(known.insert(clock, (number as u32) << 8, COLUMNS.map(|it| (it, number))))
+            let mut insert =
+                known.insert(clock, (number as u32) << 8, COLUMNS.map(|it| (it, number)));
+            insert.sign();
+            Some(insert)
         }
         Act::Update(column) => known.update(clock, [(COLUMNS[column], number)]),
         Act::Delete => known.delete(),
@@ -92,15 +95,15 @@ fn judge(writes: &[Write]) {
                 (Act::Update(_), Some(values)) => values.contains(&number),
                 (act, row) => act == Act::Delete && row.is_none(),
             };
-            let was_seen = writes.iter().any(|it| it.replaced.contains(&write.insert));
+            let mut line =
+                std::iter::successors(insert, |&it| writes[it].replaced.first().copied());
+            let was_seen = line.any(|it| it == write.insert);
             let is_true = match state.fate_of(&write.delta) {
                 Fate::Stands => stands,
                 Fate::Replaced => !stands && was_seen,
                 Fate::Waits => !stands && !got.contains(&write.insert),
-                Fate::Beaten => !stands,
-                Fate::Overruled => {
-                    !stands && insert.is_some_and(|it| !writes[it].replaced.contains(&write.insert))
-                }
+                Fate::Beaten => !stands && write.act != Act::Insert,
+                Fate::Overruled => !stands && insert.is_some() && !was_seen,
             };
             assert!(is_true, "the fate of {number} with {got:?} of {writes:#?}");
         }
@@ -178,4 +181,18 @@ fn a_fast_clock_spoils_only_the_column_that_it_has_written() {
     assert_eq!(row(&stored([&state, &early, &again, &late])), Some(vec![1, 3]));
     let [earlier, later] = [(50, 6), (60, 5)].map(|it| perform(&state, Act::Insert, it.0, it.1));
     assert_eq!(row(&stored([&state, &earlier.unwrap(), &later.unwrap()])), Some(vec![5, 5]));
+}
+
+#[test]
+fn a_line_of_any_length_stays_small_and_calls_no_insert_overruled_that_is_in_it() {
+    let mut line = vec![perform(&State::default(), Act::Insert, 1, 0).unwrap()];
+    let rival = perform(&line[0], Act::Insert, 15, 5000).unwrap();
+    for number in 1..1000 {
+        let row = perform(&line[number - 1], Act::Insert, 10 * number as u64, number).unwrap();
+        assert!(row.encode().len() < line[0].encode().len() + 120);
+        assert!(line.iter().all(|it| row.fate_of(it) != Fate::Overruled));
+        let expected = if number <= 17 { Fate::Overruled } else { Fate::Beaten };
+        assert!(number < 2 || row.fate_of(&rival) == expected, "after {number}");
+        line.push(stored([&row]));
+    }
 }
