@@ -399,7 +399,9 @@ impl Relation {
             |v: &Value| v.as_text().map(str::as_bytes).or(v.as_bytes()).map_or(0, <[_]>::len);
         key.len() == self.key_len
             && key.iter().zip(&self.columns).all(|(value, column)| {
-                value.type_of() == Some(column.ty) && column.precision_exceeded_by(value).is_none()
+                value.type_of() == Some(column.ty)
+                    && value.is_finite()
+                    && column.precision_exceeded_by(value).is_none()
             })
             && key.iter().map(length).sum::<usize>() <= Self::KEY_BYTES_MAX
     }
@@ -411,6 +413,7 @@ impl Relation {
             Some(ty) if ty != column.ty => {
                 Some(format!("`{}` is {}, not {ty}", column.name, column.ty))
             }
+            _ if !value.is_finite() => Some(format!("`{}` cannot be {value}", column.name)),
             _ => column
                 .precision_exceeded_by(value)
                 .map(|it| format!("`{}` is {it}, which cannot hold {value}", column.name)),

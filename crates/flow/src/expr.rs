@@ -209,7 +209,7 @@ impl BinaryOp {
         let computed =
             |int: fn(i64, i64) -> Option<i64>, real: fn(f64, f64) -> f64| match (left, right) {
                 (Int(a), Int(b)) => int(*a, *b).map_or(Null, Int),
-                (Real(a), Real(b)) => real(a.get(), b.get()).into(),
+                (Real(a), Real(b)) => Value::computed(real(a.get(), b.get())),
                 (Value::Numeric(a), Value::Numeric(b)) => {
                     self.exact(a, b).map_or(Null, Value::from)
                 }

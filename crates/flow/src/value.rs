@@ -102,6 +102,16 @@ impl Value {
         }
     }
 
+    /// The result of arithmetic, which is null if it is not finite.
+    pub(crate) fn computed(number: f64) -> Self {
+        Real::new(number).map_or(Self::Null, Self::Real)
+    }
+
+    /// False only if it was made from NaN or an infinity. Every write and every key refuses that.
+    pub fn is_finite(&self) -> bool {
+        !matches!(self, Self::Real(number) if !number.get().is_finite())
+    }
+
     /// The integer, if this is one.
     pub fn as_int(&self) -> Option<i64> {
         if let Self::Int(n) = self { Some(*n) } else { None }
@@ -141,9 +151,10 @@ impl From<i64> for Value {
     }
 }
 
+/// NaN and the infinities give a value that [no column takes](Value::is_finite).
 impl From<f64> for Value {
     fn from(value: f64) -> Self {
-        Real::new(value).map_or(Self::Null, Self::Real)
+        Self::Real(Real::new(value).unwrap_or(Real(value.to_bits())))
     }
 }
 
@@ -182,7 +193,7 @@ impl fmt::Display for Type {
     }
 }
 
-/// A finite floating-point number with one zero, so that equal numbers have equal bits.
+/// A floating-point number with one zero, so that equal numbers have equal bits. Each that is stored is finite.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "f64", into = "f64")]
 pub struct Real(u64);

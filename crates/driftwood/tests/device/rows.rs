@@ -1,6 +1,6 @@
 //! Rows that devices write, when a disk is full.
 
-use driftwood::{App, Config, Device, Error, StoreError};
+use driftwood::{App, Config, Device, Error, Key, StoreError, Value};
 use driftwood_edge::ServeOptions;
 use driftwood_testkit::{Edges, eventually};
 
@@ -71,7 +71,24 @@ fn a_folded_row_leaves_the_copy_of_the_outbox_of_a_device_that_stays_open() {
 }
 
 #[test]
-#[should_panic(expected = "NaN is taken for NULL")]
-fn known_issue_rust_takes_a_number_that_is_not_finite_for_null() {
-    assert_ne!(driftwood::Value::from(f64::NAN), driftwood::Value::Null, "NaN is taken for NULL");
+fn a_number_that_is_not_finite_is_refused_wherever_it_is_given() {
+    let sql = "
+        CREATE TABLE gauges (id BIGINT PRIMARY KEY, level DOUBLE) WITH (writers = 'devices');
+        CREATE TABLE hits (level DOUBLE PRIMARY KEY, count COUNTER);
+        GRANT ALL ON gauges, hits TO phone;";
+    let edges = Edges::stopped(sql, 1);
+    let profile = edges.profile_as("ada", "phone");
+    let config = Config::new(App::from_sql(sql).unwrap(), profile.edges, profile.ca, profile.token);
+    let device = Device::open(edges.path("ada"), config).unwrap();
+    let (_, row) = device.insert_row("gauges", [("id", 1.into()), ("level", 0.5.into())]).unwrap();
+    for number in [f64::NAN, f64::INFINITY, f64::NEG_INFINITY] {
+        let level = || Value::from(number);
+        let refusal = device.update_row("gauges", 1, [("level", level())]).unwrap_err();
+        assert!(refusal.to_string().contains("`gauges.level` cannot hold NaN"), "{refusal}");
+        assert!(device.insert_row("gauges", [("id", 1.into()), ("level", level())]).is_err());
+        assert!(device.add("hits", Key::new([level()]), 1).is_err());
+        assert!(device.query("SELECT id FROM gauges WHERE level < $1", &[level()]).is_err());
+    }
+    assert_eq!(device.rows("gauges").unwrap(), [row]);
+    assert_eq!(device.status().unwrap().saved, 1);
 }

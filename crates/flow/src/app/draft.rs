@@ -360,6 +360,9 @@ fn column_fault(relation: &Relation, index: usize) -> Option<Fault> {
         _ if column.default.type_of().is_some_and(|ty| ty != column.ty) => {
             Some(("has a default of another type", "give a default of the column's own type"))
         }
+        _ if !column.default.is_finite() => {
+            Some(("has a default that is not finite", "give a finite number"))
+        }
         _ if column.precision_exceeded_by(&column.default).is_some() => Some((
             "has a default with too many digits",
             "give one that fits the column's precision",

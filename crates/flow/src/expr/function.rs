@@ -177,7 +177,7 @@ fn cast(value: Value, to: Type) -> Option<Value> {
             text.trim_ascii().to_ascii_lowercase().parse::<bool>().ok()?.into()
         }
         (Value::Text(text), Type::Int) => text.trim_ascii().parse::<i64>().ok()?.into(),
-        (Value::Text(text), Type::Real) => text.trim_ascii().parse::<f64>().ok()?.into(),
+        (Value::Text(text), Type::Real) => Value::computed(text.trim_ascii().parse().ok()?),
         (Value::Text(text), Type::Bytes) => text.as_bytes().into(),
         (Value::Bytes(bytes), Type::Text) => str::from_utf8(bytes).ok()?.into(),
         (Value::Int(n), Type::Numeric) => Numeric::from(*n).into(),
@@ -185,7 +185,7 @@ fn cast(value: Value, to: Type) -> Option<Value> {
         (Value::Numeric(n), Type::Int) => {
             n.round(0, RoundingMode::HalfUp)?.as_str().parse::<i64>().ok()?.into()
         }
-        (Value::Numeric(n), Type::Real) => n.as_str().parse::<f64>().ok()?.into(),
+        (Value::Numeric(n), Type::Real) => Value::computed(n.as_str().parse().ok()?),
         (Value::Date(date), Type::Timestamp) => Timestamp::from(*date).into(),
         (Value::Timestamp(time), Type::Date) => time.date().into(),
         (Value::Text(text), _) => to.parse(text).ok()?,

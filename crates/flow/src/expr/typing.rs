@@ -36,6 +36,8 @@ pub enum TypeError {
         "a sum of DOUBLE PRECISION depends on the order of its terms, so replicas would differ"
     )]
     SumOfReals,
+    #[error("a number must be finite")]
+    NotFinite,
 }
 
 const NUMBERS: &[Type] = &[Type::Int, Type::Real, Type::Numeric];
@@ -47,6 +49,7 @@ impl Expr {
         let operands: Vec<_> = self.operands().map(|e| e.domain(row)).collect::<Result<_, _>>()?;
         match self {
             Self::Column(index) => row.get(*index).copied().ok_or(TypeError::NoColumn(*index)),
+            Self::Literal(value) if !value.is_finite() => Err(TypeError::NotFinite),
             Self::Literal(value) => {
                 Ok(Domain { ty: value.type_of(), nullable: value.type_of().is_none() })
             }

@@ -50,6 +50,8 @@ pub enum EditError {
     WrongType { table: String, column: String, expected: Type, found: Type },
     #[error("`{table}.{column}` is {precision}: give it a number with no more digits than that")]
     TooManyDigits { table: String, column: String, precision: Precision },
+    #[error("`{table}.{column}` cannot hold NaN or an infinity: give it a finite number")]
+    NotFinite { table: String, column: String },
     #[error("`{table}.{column}` is NOT NULL: give it a value")]
     Null { table: String, column: String },
     #[error(
@@ -224,6 +226,10 @@ fn check_value(relation: &Relation, column: &Column, value: &Value) -> Result<()
         None if !column.nullable => {
             let (table, column) = names();
             Err(EditError::Null { table, column })
+        }
+        _ if !value.is_finite() => {
+            let (table, column) = names();
+            Err(EditError::NotFinite { table, column })
         }
         _ if let Some(precision) = column.precision_exceeded_by(value) => {
             let (table, column) = names();

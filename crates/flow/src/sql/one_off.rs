@@ -98,6 +98,10 @@ fn with_values(tokens: Vec<TokenWithSpan>, parameters: &[Value]) -> Outcome<Vec<
             return Err(Fault::new(format!("`{name}` has no value"), help).or_at(token.span));
         };
         let value = &parameters[number - 1];
+        if !value.is_finite() {
+            let fault = Fault::new(format!("`{name}` is {value}"), "give it a finite number");
+            return Err(fault.or_at(token.span));
+        }
         bytes += value.as_text().map(str::as_bytes).or(value.as_bytes()).map_or(0, <[u8]>::len);
         FILE.check(bytes)?;
         last_used = last_used.max(number);
