@@ -103,9 +103,7 @@ impl State {
         commit: Commit,
         call: impl FnOnce(&mut Core, &mut dyn Storage) -> Result<T, DeviceError>,
     ) -> Result<T, Error> {
-        if self.store.as_ref().is_some_and(Store::has_lost_only_log) {
-            (self.core, self.store) = (None, None);
-        }
+        self.close_unless_in_place();
         let mut core = self.take_core()?;
         let resets = core.resets();
         let now = days::unix_s(&self.clock);
@@ -131,6 +129,7 @@ impl State {
 
     /// Forgets a subscription, and loads the rest again.
     pub(crate) fn unsubscribe(&mut self, relation: RelationId) -> Result<(), Error> {
+        self.close_unless_in_place();
         let feed = self.core()?.holder().app().feed_of(relation);
         if self.core()?.subscribed().any(|held| held == feed) {
             let (core, commit) = (self.take_core()?, Commit::Now(Term::Lasting));
@@ -211,6 +210,13 @@ impl State {
         std::mem::forget(self.store.take());
     }
 
+    /// The next load then finds what a fresh start would. Call it before the core is taken for a commit.
+    fn close_unless_in_place(&mut self) {
+        if self.store.as_ref().is_some_and(|it| it.has_lost_only_log() || it.is_overwritten()) {
+            (self.core, self.store) = (None, None);
+        }
+    }
+
     fn commit<T>(
         &mut self,
         commit: Commit,
@@ -263,6 +269,10 @@ impl State {
 
     /// The core, at the clock's date.
     fn take_core(&mut self) -> Result<Box<Core>, Error> {
+        let is_other_day = |it: &Core| it.uses_days() && it.is_other_day(days::unix_s(&self.clock));
+        if self.core.as_deref().is_none_or(is_other_day) {
+            self.close_unless_in_place();
+        }
         let mut core = self.take_or_load_core()?;
         core.set_uptime(self.store.as_ref().and_then(Store::uptime));
         if core.uses_days() {

@@ -160,7 +160,7 @@ impl Database {
 
     pub(crate) fn version(&self) -> Result<u32, StoreError> {
         let stored = StoredVersion::read(&self.connection)?;
-        if !stored.lacks_copy() {
+        if !stored.is_unproven() {
             return Ok(stored.get());
         }
         // A record that is damaged too says nothing. The check of all entries reports it.

@@ -18,7 +18,7 @@ use crate::manifest::{MANIFEST_KEY, Manifest};
 use crate::pages::PAGE_BYTES;
 use crate::witness::{HEAD_KEY, Head};
 
-const HEADER_BYTES: usize = 32;
+pub(crate) const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 const FRAME_BYTES: usize = FRAME_HEADER_BYTES + PAGE_BYTES as usize;
 /// As the first bytes of a log whose checksums add up little-endian words.

@@ -14,6 +14,9 @@ use std::path::{Path, PathBuf};
 use crate::database::{Database, FILE_NAME};
 use crate::{StoreError, log};
 
+/// See <https://sqlite.org/fileformat.html#the_database_header>.
+const HEADER_BYTES: usize = 100;
+
 /// The database's file. To close it would release SQLite's locks, so it must outlive the connection.
 pub(crate) struct Room {
     path: PathBuf,
@@ -24,13 +27,25 @@ pub(crate) struct Room {
 impl Room {
     pub(crate) fn open(folder: &Path) -> Result<Self, StoreError> {
         let path = folder.join(FILE_NAME);
-        let file = File::options().write(true).open(&path).map_err(StoreError::at(&path))?;
+        let file =
+            File::options().read(true).write(true).open(&path).map_err(StoreError::at(&path))?;
         Ok(Self { path, file, log: log::path(folder) })
     }
 
     /// How long the file is.
     pub(crate) fn length(&self) -> Result<u64, StoreError> {
         (&self.file).seek(SeekFrom::End(0)).map_err(StoreError::at(&self.path))
+    }
+
+    /// The headers of the database and of its log, or what can be read of them. Only this file can read the first.
+    pub(crate) fn headers(&self) -> [Vec<u8>; 2] {
+        let read = |mut file: &File, length| {
+            let mut header = Vec::with_capacity(length);
+            _ = file.rewind().and_then(|()| file.take(length as u64).read_to_end(&mut header));
+            header
+        };
+        let of_log = File::open(&self.log).map(|log| read(&log, log::HEADER_BYTES));
+        [read(&self.file, HEADER_BYTES), of_log.unwrap_or_default()]
     }
 
     /// Gives back what a checkpoint has added to a file of `length`, if it could not finish. The log still has

@@ -55,6 +55,8 @@ pub struct Store {
     files: InPlace,
     _guard: SqliteGuard,
     room: Option<Room>,
+    /// The files' [headers](Room::headers), as this store has last left them.
+    headers: Option<[Vec<u8>; 2]>,
     copies: Option<Copies>,
     /// Of the database's file, before the log was folded in.
     length_at_open: u64,
@@ -123,6 +125,7 @@ impl Store {
             .room
             .insert(Room::open(folder)?)
             .undo_growth(&store.database, store.length_at_open)?;
+        store.note_headers();
         Ok(store)
     }
 
@@ -167,6 +170,7 @@ impl Store {
             files,
             _guard,
             room: None,
+            headers: None,
             copies: None,
             length_at_open,
             birthmark: witness.birthmark(),
@@ -266,6 +270,22 @@ impl Store {
         self.files.has_lost_only_log()
     }
 
+    /// Whether something else has written over the files of a [reserving](Self::open_reserving) store, where they
+    /// lie. Commits would succeed, and no open find them. So it must be dropped, and then leaves the files as they are.
+    /// Call it between transactions.
+    pub fn is_overwritten(&self) -> bool {
+        let is_overwritten =
+            self.room.as_ref().map(Room::headers) != self.headers && self.files.check().is_ok();
+        if is_overwritten {
+            _ = self.database.keep_log();
+        }
+        is_overwritten
+    }
+
+    fn note_headers(&mut self) {
+        self.headers = self.room.as_ref().map(Room::headers);
+    }
+
     /// Whether the next commit has anything to sync.
     pub fn has_written(&self) -> bool {
         self.transaction.wrote
@@ -303,6 +323,9 @@ impl Store {
             Ok(()) => self.copies.iter_mut().for_each(Copies::commit),
             Err(_) => self.roll_back(),
         }
+        if wrote {
+            self.note_headers();
+        }
         outcome
     }
 
@@ -318,6 +341,7 @@ impl Store {
             self.examine()
         });
         self.transaction = Transaction { poison: recovered.err(), ..Transaction::default() };
+        self.note_headers();
     }
 
     /// Makes commits fail as on a full disk if they would grow the database beyond `bytes`.
@@ -341,7 +365,9 @@ impl Store {
     /// Empties the log if it has grown beyond `spare_kib`, and likewise gives back the free pages.
     /// Call it between transactions. Failing loses nothing.
     pub fn trim(&mut self, spare_kib: u32) -> Result<(), StoreError> {
-        self.database.trim(spare_kib)
+        let outcome = self.database.trim(spare_kib);
+        self.note_headers();
+        outcome
     }
 
     /// Keeps a second copy of the keys that start with the byte `space`, for a [salvage](crate::Wreck::strays).
@@ -371,7 +397,9 @@ impl Store {
     /// Leaves nothing in the folder's files of the entries that have been deleted or replaced.
     /// Call it between transactions. It needs room for a second copy, and failing loses nothing.
     pub fn scrub(&mut self) -> Result<(), StoreError> {
-        self.database.scrub()
+        let outcome = self.database.scrub();
+        self.note_headers();
+        outcome
     }
 
     fn try_commit(&mut self, term: Term) -> Result<(), StoreError> {

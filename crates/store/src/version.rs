@@ -8,12 +8,12 @@ use std::io::Read;
 use std::ops::Range;
 use std::path::Path;
 
-use driftwood_protocol::STORAGE_VERSION;
+use driftwood_protocol::{STORAGE_VERSION, device::Device};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OpenFlags};
 
 use crate::database::FILE_NAME;
-use crate::{StoreError, log};
+use crate::{StoreError, log, spare};
 
 // Places in the first page: see <https://sqlite.org/fileformat.html#the_database_header>.
 pub(crate) const USER_VERSION: Range<usize> = 60..64;
@@ -57,15 +57,23 @@ impl StoredVersion {
 
     /// The copy shows whether it is sound, so it is believed first.
     pub(crate) fn get(self) -> u32 {
+        self.sound_copy().unwrap_or(self.number)
+    }
+
+    fn sound_copy(self) -> Option<u32> {
         match self.copy {
-            [b'D', b'w', version, complement] if complement == !version => version.into(),
-            _ => self.number,
+            [b'D', b'w', version, complement] if complement == !version => Some(version.into()),
+            _ => None,
         }
     }
 
-    /// Whether nothing but the records can show that [`Self::get`] is right.
-    pub(crate) fn lacks_copy(self) -> bool {
+    fn lacks_copy(self) -> bool {
         self.copy == [0; 4]
+    }
+
+    /// Whether nothing but the records can show that [`Self::get`] is right.
+    pub(crate) fn is_unproven(self) -> bool {
+        self.lacks_copy() || self.sound_copy().is_none() && self.number != STORAGE_VERSION
     }
 
     /// Whether a later release wrote it. Each writes the copy, so a high number without one is damage.
@@ -90,8 +98,12 @@ pub(crate) fn refuse_newer(folder: &Path) -> Result<(), StoreError> {
     let path = folder.join(FILE_NAME);
     let has_log = !log::is_empty(folder);
     let stored = if has_log { read_through_log(&path).ok() } else { read_header(&path) };
+    // Damage to the copy may have reached the number too. A later release would have written its own spare.
+    let is_belied = |stored: StoredVersion| {
+        stored.is_unproven() && spare::read(folder).is_some_and(|it| Device::reads_spare(&it))
+    };
     match stored {
-        Some(stored) if stored.is_newer() => {
+        Some(stored) if stored.is_newer() && !is_belied(stored) => {
             Err(StoreError::Newer { folder: folder.into(), found: stored.get() })
         }
         _ => Ok(()),

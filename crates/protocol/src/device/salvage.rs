@@ -69,6 +69,11 @@ impl Device {
             .is_some_and(|(held, record)| DeviceRecord::is_behind(disk, &record, !held.is_empty()))
     }
 
+    /// Whether `spare` is of this release or an earlier one.
+    pub fn reads_spare(spare: &[u8]) -> bool {
+        open_spare(spare).is_some()
+    }
+
     /// Whether `strays` are from a device's folder.
     pub fn has_left(strays: &Strays) -> bool {
         DeviceRecord::keys().iter().any(|key| strays.contains_key(key))
