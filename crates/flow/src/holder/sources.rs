@@ -42,7 +42,12 @@ impl Holder {
         self.set_reader(claims, self.shortfalls.clone());
     }
 
-    /// The same, together with what then falls short of what it holds.
+    /// Whose slices it holds.
+    pub fn claims(&self) -> &Claims {
+        &self.claims
+    }
+
+    /// Sets the claims, together with what then falls short of what it holds.
     pub fn set_reader(&mut self, claims: &Claims, shortfalls: BTreeMap<RelationId, Shortfall>) {
         let are_claims_new = std::mem::replace(&mut self.claims, claims.clone()) != *claims;
         let is_change = are_claims_new || self.shortfalls != shortfalls;

@@ -174,7 +174,7 @@ impl Subscription {
         if let Some(withdrawn) = &subscription.withdrawn {
             withdrawn.hide(holder, &subscription.held, relation);
         }
-        if is_replanned || subscription.awaits_download(followed) {
+        if is_replanned || subscription.awaits_download(followed, holder) {
             subscription.follow(disk, holder, followed);
         }
         Ok(subscription)
@@ -222,19 +222,20 @@ impl Subscription {
         if has_stale_masks {
             self.refetch(disk);
         }
-        if !self.awaits_download(&self.source) {
+        if !self.awaits_download(&self.source, holder) {
             self.read_by_source(disk, holder);
         }
     }
 
     /// Whether `app` has the held edition, and yet must not define the held state until an edge has sent
     /// more: it needs other bounds, or its view may be another, which the device was never granted.
-    fn awaits_download(&self, app: &App) -> bool {
+    fn awaits_download(&self, app: &App, holder: &Holder) -> bool {
         let relation = self.archive.relation();
         let is_revoked =
             |role: &str| self.held.may_read(role, relation) && !app.may_read(role, relation);
         app.has_edition(self.held.edition(relation))
             && (!app.sends_alike(&self.held, relation)
+                || !app.may_read(holder.claims().role(), relation)
                 || self.held.roles().into_iter().any(is_revoked))
             && *self.download_state.cursor() != Cursor::default()
     }
