@@ -127,7 +127,7 @@ export interface SyncReport extends Pick<Status, "inDoubt" | "waiting" | "refuse
 export type Undelivered =
   | {
       write: number;
-      reason: "pending" | "waiting" | "refused" | "overruled";
+      reason: "pending" | "waiting" | "refused" | "overruled" | "expired";
       operation: TallyOperation | "update" | "delete";
       variable: string;
       key: Value[];

@@ -89,11 +89,11 @@ pub enum Action {
     },
     /// Show what is saved, safe and folded, and what the device holds.
     Status,
-    /// Print the writes that are not safe, and why: pending, waiting or refused. Also inserts that are overruled.
+    /// Print the writes that are not safe, and why: pending, waiting or refused. Also those that are overruled or expired.
     Undelivered,
-    /// Let go of writes that are refused, waiting, overruled or in doubt, so that syncs can be safe again.
+    /// Let go of writes that are refused, waiting, overruled, expired or in doubt, so that syncs can be safe again.
     Discard {
-        /// Their numbers, as `undelivered` prints them [default: all that are refused, overruled or in doubt].
+        /// Their numbers, as `undelivered` prints them [default: all that are refused, overruled, expired or in doubt].
         #[arg(value_name = "WRITE")]
         writes: Vec<u64>,
     },

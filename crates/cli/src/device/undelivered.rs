@@ -52,12 +52,12 @@ pub fn list(device: &Device) -> Result<Answer> {
     Ok(Answer::new(text, json!({ "writes": Vec::from_iter(writes.iter().map(json)) })))
 }
 
-/// Discards the writes with these ids, or if there are none, every one that is refused, overruled or in doubt.
+/// Discards the writes with these ids, or if there are none, every one that is refused, overruled, expired or in doubt.
 pub fn discard(device: &Device, mut writes: Vec<u64>) -> Result<Answer> {
     if writes.is_empty() {
-        let refused = all(device)?
-            .into_iter()
-            .filter(|it| matches!(it.reason, Holdup::Refused | Holdup::Overruled));
+        let refused = all(device)?.into_iter().filter(|it| {
+            matches!(it.reason, Holdup::Refused | Holdup::Overruled | Holdup::Expired)
+        });
         writes.extend(refused.map(|it| it.write.0));
         writes.extend(device.open_doubt()?.map(|write| write.0));
     }

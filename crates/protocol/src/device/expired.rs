@@ -1,31 +1,67 @@
-//! The count of updates that came too late: their day had closed before they were safe, and no export has them.
+//! The updates that came too late: their day had closed before they were safe, and no export has them.
 //!
-//! Each is counted once: when it is written, or else when the device hears the date that closes its day.
+//! Each is noted once: when it is written, or else when the device hears the date that closes its day.
+//! No edge will have it, so it is kept for the application to read.
+//!
+//! Cost: a record on disk for each such update, until its write is discarded.
 
 use driftwood_flow::Date;
 
-use super::Device;
+use super::{Device, WriteId, local_entries, writes::Writes};
 use crate::{OpenError, Run, Storage, Update, storage::Space, stored};
 
 pub(super) fn load(disk: &mut dyn Storage) -> Result<u64, OpenError> {
-    let count = disk.get(&key()).map(|record| stored::decode(&record)).transpose();
+    let count = disk.get(&count_key()).map(|record| stored::decode(&record)).transpose();
     count.map(Option::unwrap_or_default).or(Err(OpenError::Damaged("count of expired writes")))
 }
 
+/// The kept updates of the writes `ids`, in order. It ends with the write that brings them to `count`.
+pub(super) fn kept(
+    disk: &mut dyn Storage,
+    ids: Run,
+    count: usize,
+) -> Result<Vec<(WriteId, Update)>, OpenError> {
+    let (prefix, mut all) = (Space::Device.key(&[local_entries::EXPIRED]), Vec::new());
+    stored::load_each(&prefix, "expired write", disk, |name, record| {
+        let id = u64::from_be_bytes(*name.last_chunk::<16>()?.first_chunk()?);
+        let has_room = all.len() < count || all.last().is_some_and(|&(WriteId(it), _)| it == id);
+        if ids.after < id && id <= ids.last && has_room {
+            all.push((WriteId(id), stored::decode(record).ok()?));
+        }
+        Some(())
+    })?;
+    Ok(all)
+}
+
+/// Forgets the kept updates of one write, and says whether it had any.
+pub(super) fn discard(disk: &mut dyn Storage, WriteId(id): WriteId) -> bool {
+    local_entries::remove_all(disk, &write_key(id))
+}
+
 impl Device {
-    /// Counts those of `updates` that expire after the date `after`, and by `agreed`.
-    pub(super) fn count_expired(
+    /// Notes those of `writes` that expire after the date `after`, and by `agreed`. They are whole, and follow
+    /// the device's first `saved` updates.
+    pub(super) fn note_expired(
         &mut self,
         disk: &mut dyn Storage,
-        updates: &[Update],
+        (saved, writes): (u64, &Writes),
         after: Option<Date>,
         agreed: Option<Date>,
     ) {
-        let dates = updates.iter().map(|it| self.app.get(it.cell.tally)?.expires_on(&it.cell.key));
-        let count = dates.filter(|&date| after < date && date <= agreed).count() as u64;
-        if count > 0 {
-            self.expired += count;
-            disk.put(&key(), &stored::encode(&self.expired));
+        let (before, mut id) = (self.expired, saved + writes.updates.len() as u64);
+        for (at, update) in writes.updates.iter().enumerate().rev() {
+            let place = saved + 1 + at as u64;
+            id = if writes.continued[at] { id } else { place };
+            let date =
+                self.app.get(update.cell.tally).and_then(|it| it.expires_on(&update.cell.key));
+            if after < date && date <= agreed {
+                let key = [&write_key(id)[..], &place.to_be_bytes()].concat();
+                local_entries::set(disk, &key, Some(&stored::encode(update)));
+                self.expired += 1;
+            }
+        }
+        if self.expired > before {
+            disk.put(&count_key(), &stored::encode(&self.expired));
         }
     }
 
@@ -49,16 +85,20 @@ impl Device {
                 let Run { after: mut next, last } = stream.places(ids);
                 // Whatever sends a damaged page reports it.
                 while next < last
-                    && let Ok((_, writes)) = stream.read(disk, next, last)
+                    && let Ok(writes) = stream.read_whole(disk, next, last)
                 {
+                    self.note_expired(disk, (stream.offset + next, &writes), known, Some(agreed));
                     next += writes.updates.len() as u64;
-                    self.count_expired(disk, &writes.updates, known, Some(agreed));
                 }
             }
         }
     }
 }
 
-fn key() -> Vec<u8> {
+fn count_key() -> Vec<u8> {
     Space::Device.key(&[b"expired"])
+}
+
+fn write_key(id: u64) -> Vec<u8> {
+    Space::Device.key(&[local_entries::EXPIRED, &id.to_be_bytes()])
 }

@@ -1,4 +1,4 @@
-//! The entries that no edge can send again: local rows and counts, and the writes that are kept as overruled.
+//! The entries that no edge can send again: local rows and counts, and the writes that are kept as overruled or expired.
 //!
 //! Damage can take an entry without a trace. So their hashes add up to a stored sum, by which a salvage
 //! tells whether it has found them all. Cost: two reads and a small write for each change.
@@ -11,6 +11,7 @@ use crate::{Storage, storage::Space};
 pub(super) const LEVELS: &[u8] = b"local";
 pub(super) const ROWS: &[u8] = b"rows of local tables";
 pub(super) const OVERRULED: &[u8] = b"overruled rows";
+pub(super) const EXPIRED: &[u8] = b"writes to closed days";
 
 /// Sets the value under `key`, or with none removes it.
 pub(super) fn set(disk: &mut dyn Storage, key: &[u8], value: Option<&[u8]>) {
@@ -24,10 +25,12 @@ pub(super) fn set(disk: &mut dyn Storage, key: &[u8], value: Option<&[u8]>) {
     save_sum(disk, before.wrapping_sub(replaced).wrapping_add(added));
 }
 
-pub(super) fn remove_all(disk: &mut dyn Storage, prefix: &[u8]) {
+/// Says whether there were any.
+pub(super) fn remove_all(disk: &mut dyn Storage, prefix: &[u8]) -> bool {
     let mut keys = Vec::new();
     disk.scan(prefix, &mut |key, _| keys.push(key.to_vec()));
     keys.iter().for_each(|key| set(disk, key, None));
+    !keys.is_empty()
 }
 
 /// Gives a sum to a disk that is new, or from before storage version 12.
@@ -52,7 +55,7 @@ fn has_locals(app: &App) -> bool {
 
 fn sum(disk: &mut dyn Storage) -> u64 {
     let mut sum = 0_u64;
-    for prefix in [LEVELS, ROWS, OVERRULED] {
+    for prefix in [LEVELS, ROWS, OVERRULED, EXPIRED] {
         let add = &mut |key: &[u8], value: &[u8]| sum = sum.wrapping_add(hash(key, value));
         disk.scan(&Space::Device.key(&[prefix]), add);
     }

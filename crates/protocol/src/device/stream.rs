@@ -100,6 +100,25 @@ impl Stream {
         Ok((base, writes))
     }
 
+    /// As [`Self::read`], but it reads on to the end of a write.
+    pub fn read_whole(
+        &self,
+        disk: &mut dyn Storage,
+        from: u64,
+        to: u64,
+    ) -> Result<Writes, OpenError> {
+        let mut writes = self.read(disk, from, to)?.1;
+        while let next = from + writes.updates.len() as u64
+            && next < to.min(self.head.seq)
+            && writes.continued.last() == Some(&true)
+        {
+            let page = self.page_at(disk, next)?;
+            let end = page.write_ends().find(|&end| next < end).unwrap_or(to);
+            page.read_into(&mut writes, next..end.min(to));
+        }
+        Ok(writes)
+    }
+
     /// The last place in `places` that lies between two writes, or else the first of them.
     pub fn last_write_end(&self, disk: &mut dyn Storage, places: Run) -> Result<u64, OpenError> {
         let mut place = places.last;

@@ -1,8 +1,10 @@
 //! The writes that are not safe, for the application to read, and to discard if edges decline them.
 
+use std::collections::BTreeSet;
+
 use driftwood_flow::{Key, RelationId, RowWrite, TallyKind, TallyOp, Value};
 
-use super::{Device, DeviceError, Stage, WriteId};
+use super::{Device, DeviceError, Stage, WriteId, expired};
 use crate::{Run, Storage, Update};
 
 /// One call reads about this many updates.
@@ -40,6 +42,8 @@ pub enum Holdup {
     /// It has had no effect: see [`Status::overruled`](super::Status::overruled). If edges have declined a
     /// call for its insert, all its operations have this reason. Otherwise only those that are overruled are listed.
     Overruled,
+    /// It counts nowhere: see [`Status::expired`](super::Status::expired). Only those operations of its call are listed.
+    Expired,
 }
 
 impl Holdup {
@@ -50,13 +54,14 @@ impl Holdup {
             Self::Waiting => "waiting",
             Self::Refused => "refused",
             Self::Overruled => "overruled",
+            Self::Expired => "expired",
         }
     }
 }
 
 impl Device {
-    /// The first writes after `after` that are not safe, each whole, or that have overruled rows. Empty
-    /// if there are no more.
+    /// The first writes after `after` that are not safe, each whole, or that have overruled or expired
+    /// operations. Empty if there are no more.
     pub fn undelivered(
         &self,
         disk: &mut dyn Storage,
@@ -64,7 +69,17 @@ impl Device {
     ) -> Result<Vec<Undelivered>, DeviceError> {
         let mut found = self.not_safe(disk, after)?;
         let is_full = found.len() >= PAGE_UPDATES;
-        let last = found.last().filter(|_| is_full).map_or(WriteId(u64::MAX), |it| it.write);
+        let mut last = found.last().filter(|_| is_full).map_or(WriteId(u64::MAX), |it| it.write);
+        let late = expired::kept(disk, Run { after: after.0, last: last.0 }, PAGE_UPDATES)?;
+        if late.len() >= PAGE_UPDATES {
+            last = late[late.len() - 1].0;
+            found.retain(|it| it.write <= last);
+        }
+        // One that is not safe yet is listed already.
+        let listed = BTreeSet::from_iter(found.iter().map(|it| it.write));
+        for (write, update) in late.into_iter().filter(|it| !listed.contains(&it.0)) {
+            found.push(Undelivered { reason: Holdup::Expired, ..self.describe(write, update) });
+        }
         for (write, row) in self.overruled_rows(disk)? {
             if after < write && write <= last && self.holdup(write) == Holdup::Pending {
                 let lost = self.describe(write, Update::of_row(&row));
@@ -111,9 +126,13 @@ impl Device {
     }
 
     /// Lets go of a write that is refused or waiting. It is never sent again. Given one that is in
-    /// doubt, it lets go of all those. Given one with overruled rows, it forgets those too.
+    /// doubt, it lets go of all those. Given one with overruled or expired operations, it forgets those too.
     pub fn discard(&mut self, disk: &mut dyn Storage, write: WriteId) -> Result<(), DeviceError> {
-        if self.discard_overruled(disk, write) && self.holdup(write) == Holdup::Pending {
+        let is_pending = self.holdup(write) == Holdup::Pending;
+        // Until it is safe it is listed as pending, so the application has not read that it expired.
+        let has_expired =
+            !(is_pending && self.stage(write) == Stage::Saved) && expired::discard(disk, write);
+        if (self.discard_overruled(disk, write) || has_expired) && is_pending {
             self.conclude(disk);
             return Ok(());
         }
@@ -123,7 +142,9 @@ impl Device {
                 self.conclude(disk);
                 return Ok(());
             }
-            Holdup::Pending | Holdup::Overruled => return Err(DeviceError::NotDeclined),
+            Holdup::Pending | Holdup::Overruled | Holdup::Expired => {
+                return Err(DeviceError::NotDeclined);
+            }
             // The device's own numbers still have it, so the next sync must check them.
             Holdup::Waiting => {
                 self.losses.epoch = None;

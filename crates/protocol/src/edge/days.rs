@@ -14,15 +14,18 @@ use std::collections::BTreeMap;
 
 use driftwood_flow::{Calendar, Date};
 use driftwood_wire::edge as proto;
+use serde::{Deserialize, Serialize};
 
 use super::{Edge, Millis, State};
-use crate::{Charter, EdgeId, Layout, Storage, storage::Space, wire::fields};
+use crate::{Charter, EdgeId, Layout, Storage, storage::Space, stored, wire::fields};
 
 /// A vote that is not renewed lapses, so clocks that are wrong one after another never add up.
 const VOTE_LIFE_S: u8 = 20;
 const DAY_S: i64 = 24 * 60 * 60;
 /// How far a running edge's clock may be put forward, in all, and still be believed.
 const STEP_S_MAX: i64 = 60 * 60;
+/// A lead is stored again once it, or the clock, has moved so far.
+const LEAD_GRAIN_S: u64 = 60;
 
 /// The edge's own date, and the votes that it has heard.
 #[derive(Default)]
@@ -31,13 +34,26 @@ pub(super) struct Clocks {
     /// The latest date that measured time accounts for, or that an operator has confirmed.
     credible: Option<Date>,
     confirmed: Option<Date>,
+    /// Its clock has yet to give that date. The word vouches for the first such reading, and for no later step.
+    awaits_confirmed: bool,
     /// When the system began to run, by a reading of the clock that is believed.
     boot_s: Option<i64>,
     /// Its clock was seen to step to a date that has not come. That is stored, since a start measures nothing.
     has_stepped: bool,
+    /// Stored too, since a step within a day shows in no date until midnight.
+    lead: Option<Lead>,
+    stored_lead: Option<Lead>,
     /// The dates that other edges' charters have had, with the digests of those.
     claims: BTreeMap<EdgeId, (Date, u64)>,
     votes: BTreeMap<EdgeId, Vote>,
+}
+
+/// How far a clock is ahead of the measured time, if that is more than is believed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Lead {
+    seconds: i64,
+    /// What the clock gave. One that starts with less has been put back since.
+    unix_s: i64,
 }
 
 #[derive(Clone, Copy)]
@@ -63,9 +79,17 @@ fn stepped_key() -> Vec<u8> {
     Space::Edge.key(&[b"clock has stepped"])
 }
 
+fn lead_key() -> Vec<u8> {
+    Space::Edge.key(&[b"lead of the clock"])
+}
+
 impl Clocks {
     pub fn open(disk: &mut dyn Storage) -> Self {
-        Self { has_stepped: disk.get(&stepped_key()).is_some(), ..Self::default() }
+        let (has_stepped, lead) = (
+            disk.get(&stepped_key()).is_some(),
+            stored::read(&lead_key(), "lead of the clock", disk),
+        );
+        Self { has_stepped, lead, stored_lead: lead, ..Self::default() }
     }
 
     /// What a hello says. Each hop costs a vote a second, so that it cannot circle for ever.
@@ -117,6 +141,19 @@ impl Clocks {
             (true, false) => disk.delete(&stepped_key()),
             _ => {}
         }
+    }
+
+    fn store_lead(&mut self, disk: &mut dyn Storage) {
+        let is_near = |a: Lead, b: Lead| {
+            a.seconds.abs_diff(b.seconds).max(a.unix_s.abs_diff(b.unix_s)) < LEAD_GRAIN_S
+        };
+        match (self.lead, self.stored_lead) {
+            (None, None) => return,
+            (Some(lead), Some(stored)) if is_near(lead, stored) => return,
+            (Some(lead), _) => disk.put(&lead_key(), &stored::encode(&lead)),
+            (None, Some(_)) => disk.delete(&lead_key()),
+        }
+        self.stored_lead = self.lead;
     }
 
     /// Renews its own vote. Returns the date that a majority has reached, if that is past the charter's.
@@ -181,8 +218,12 @@ impl Edge {
         // The time for which no edge ran cannot be measured, so a start is believed as far as the next day.
         let unmeasured_days = i64::from(!clocks.has_stepped);
         let is_start = clocks.boot_s.is_none() && Some(today - unmeasured_days) <= known;
-        if is_start || Some(today) <= clocks.confirmed.map(Date::days) {
-            clocks.boot_s = Some(unix_s - uptime_s);
+        let confirmed = clocks.confirmed.map(Date::days);
+        let is_confirmed = Some(today) < confirmed
+            || Some(today) == confirmed && std::mem::take(&mut clocks.awaits_confirmed);
+        if is_start || is_confirmed {
+            let lead = clocks.lead.filter(|it| !is_confirmed && it.unix_s <= unix_s);
+            clocks.boot_s = Some(unix_s - uptime_s - lead.map_or(0, |it| it.seconds));
         }
         // A clock that is behind is measured afresh once it has been put right.
         clocks.boot_s.take_if(|_| {
@@ -191,6 +232,10 @@ impl Edge {
         // The agreed date has come, though an operator may have told only another edge so.
         let least_boot_s = known.map(|it| it * DAY_S - STEP_S_MAX - uptime_s);
         clocks.boot_s = clocks.boot_s.and(clocks.boot_s.max(least_boot_s));
+        if let Some(boot_s) = clocks.boot_s {
+            let seconds = unix_s - uptime_s - boot_s;
+            clocks.lead = (seconds > STEP_S_MAX).then_some(Lead { seconds, unix_s });
+        }
         let measured_s = clocks.boot_s.map(|boot_s| unix_s.min(boot_s + uptime_s + STEP_S_MAX));
         let date = measured_s.and_then(|it| Date::from_days(it.div_euclid(DAY_S)));
         clocks.credible = clocks.credible.max(date);
@@ -198,7 +243,7 @@ impl Edge {
 
     /// Takes it as known that `date` has come. The agreed date goes there once most clocks give it.
     pub fn confirm_date(&mut self, date: Date) {
-        self.clocks.confirmed = Some(date);
+        (self.clocks.confirmed, self.clocks.awaits_confirmed) = (Some(date), true);
         self.clocks.credible = self.clocks.credible.max(Some(date));
     }
 
@@ -225,6 +270,7 @@ impl Edge {
             return;
         }
         self.clocks.note_step(self.charter().date, disk);
+        self.clocks.store_lead(disk);
         let date = self.clocks.count(self.identity.seat, &self.state.amendments.charter, now);
         self.state.is_date_confirmed = self.clocks.confirm(self.identity.seat, self.charter());
         let date = date.filter(|_| !self.identity.catching_up).max(self.clocks.borne_out());

@@ -6,7 +6,10 @@ use std::{
 };
 
 use driftwood_flow::{App, Date, Key, RelationId, TallyOp, Value};
-use driftwood_protocol::{Charter, MemoryStorage, Request, Tuning, device::Uptime};
+use driftwood_protocol::{
+    Charter, MemoryStorage, Request, Tuning,
+    device::{Holdup, Uptime, WriteId},
+};
 
 use crate::{cluster::Cluster, phone::Phone};
 
@@ -347,6 +350,36 @@ fn edges_that_have_seen_their_clocks_step_remember_it_when_they_restart() {
 }
 
 #[test]
+fn a_step_within_a_day_closes_none_early_after_restarts_or_an_earlier_confirmation() {
+    for (is_confirmed, restarts) in [(false, 1), (false, 2), (true, 0), (true, 1)] {
+        let mut cluster = unattended(3);
+        if is_confirmed {
+            (0..3).for_each(|seat| cluster.edge_mut(seat).confirm_date(date(0)));
+            tick(&mut cluster, 0..3, 12, 0);
+        }
+        tick(&mut cluster, 0..3, 23, 0);
+        for _ in 0..restarts {
+            (0..3).for_each(|seat| cluster.restart(seat));
+            tick(&mut cluster, 0..3, 23, 0);
+        }
+        tick(&mut cluster, 0..3, 25, 2);
+        assert_eq!(agreed(&cluster), [0; 3], "{restarts} restarts, confirmed: {is_confirmed}");
+        tick(&mut cluster, 0..3, 35, 12);
+        assert_eq!(agreed(&cluster), [1; 3], "the real midnight has come");
+    }
+}
+
+#[test]
+fn a_clock_that_is_put_back_while_its_edge_is_off_closes_the_day_on_time() {
+    let mut cluster = unattended(3);
+    tick(&mut cluster, 0..3, 23, 0);
+    (0..3).for_each(|seat| cluster.restart(seat));
+    tick(&mut cluster, 0..3, 13, 0);
+    tick(&mut cluster, 0..3, 24, 11);
+    assert_eq!(agreed(&cluster), [1; 3]);
+}
+
+#[test]
 fn one_edge_with_an_operators_word_counts_clocks_that_have_stepped() {
     let mut cluster = unattended(3);
     tick(&mut cluster, 0..3, 72, 0);
@@ -413,4 +446,34 @@ fn each_write_that_comes_after_its_day_has_closed_is_reported_once() {
     phone.update(APP.clone());
     phone.drain(&mut cluster, 0);
     assert_eq!(phone.device.status().expired, 3);
+}
+
+#[test]
+fn an_expired_operation_is_listed_with_its_write_until_that_is_discarded() {
+    let (mut cluster, mut phone) = (cluster(3), phone());
+    let add = |day, amount| (id("spend"), key(day, "ann"), TallyOp::Add(amount));
+    let mut expected = Vec::new();
+    for amount in 1..=1500 {
+        let call = [add(2, 1), add(0, amount), add(2, 1)];
+        expected.push((phone.device.write(&mut phone.disk, call).unwrap(), TallyOp::Add(amount)));
+    }
+    set_clocks(&mut cluster, 0..3, 2);
+    phone.drain(&mut cluster, 0);
+    let late = phone.device.write(&mut phone.disk, [add(0, 7)]).unwrap();
+    expected.push((late, TallyOp::Add(7)));
+    assert!(phone.device.discard(&mut phone.disk, late).is_err(), "it is still pending");
+    phone.drain(&mut cluster, 0);
+    phone.update(APP.clone());
+
+    let (mut listed, mut after) = (Vec::new(), WriteId(0));
+    while let page = phone.device.undelivered(&mut phone.disk, after).unwrap()
+        && let Some(last) = page.last()
+    {
+        after = last.write;
+        assert!(page.iter().all(|it| it.reason == Holdup::Expired && it.key == key(0, "ann")));
+        listed.extend(page.iter().map(|it| (it.write, it.op)));
+    }
+    assert_eq!(listed, expected);
+    listed.iter().for_each(|it| phone.device.discard(&mut phone.disk, it.0).unwrap());
+    assert_eq!(phone.device.undelivered(&mut phone.disk, WriteId(0)).unwrap(), []);
 }
