@@ -198,6 +198,15 @@ impl App {
         self.relations.iter().map(|(id, relation)| (*id, relation))
     }
 
+    /// The same with other declarations of some variables. It serves only to plan and run a view over those.
+    pub(crate) fn with_relations(&self, others: &BTreeMap<RelationId, Relation>) -> Self {
+        let mut app = self.clone();
+        for (id, relation) in &mut app.relations {
+            others.get(id).into_iter().for_each(|other| relation.clone_from(other));
+        }
+        app
+    }
+
     /// The relation with this name.
     pub fn find(&self, name: &str) -> Option<RelationId> {
         self.relations().find(|(_, relation)| relation.name == name).map(|(id, _)| id)

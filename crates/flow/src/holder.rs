@@ -5,6 +5,7 @@
 //! everything, it reads as that replica does.
 
 mod days;
+mod later_columns;
 mod rows;
 mod sources;
 
@@ -15,8 +16,11 @@ use std::{
 
 use driftwood_lattice::Level;
 
-use self::sources::Derived;
 pub use self::sources::Shortfall;
+use self::{
+    later_columns::{FedRows, LaterTables},
+    sources::Derived,
+};
 use crate::{
     App, Claims, Definition, Derivation, Key, LargeJoin, Likeness, Plan, Policy, RelationId, Row,
     Rows, Step, Value, ViewState,
@@ -70,7 +74,9 @@ pub struct Holder {
     claims: Claims,
     shortfalls: BTreeMap<RelationId, Shortfall>,
     /// For each held view of a device table, the plan that would derive it as it is held.
-    plans: BTreeMap<RelationId, Arc<Plan>>,
+    plans: BTreeMap<RelationId, (Arc<Plan>, LaterTables)>,
+    /// For each view that is derived from [later columns](later_columns).
+    fed_rows: BTreeMap<RelationId, FedRows>,
     /// For each held device table, the policies by which its rows were sent.
     policies: BTreeMap<RelationId, Vec<Policy>>,
     /// The join of its own writes to each key of a device table, until edges have sent them back.
@@ -113,6 +119,7 @@ impl Holder {
             derived: BTreeMap::new(),
             shortfalls: BTreeMap::new(),
             plans: BTreeMap::new(),
+            fed_rows: BTreeMap::new(),
             policies: BTreeMap::new(),
             own_rows: BTreeMap::new(),
             displaced_rows: None,
@@ -174,9 +181,7 @@ impl Holder {
         } else {
             // Edges have no local table, whichever file they run.
             let source = if self.app.reads_local_table(relation) { &self.app } else { source };
-            let plan = source
-                .reads_device_table(relation)
-                .then(|| self.app.plan_to_derive(relation, source));
+            let plan = source.reads_device_table(relation).then(|| self.plan_as(relation, source));
             match plan.flatten() {
                 Some(plan) => self.plans.insert(relation, plan),
                 None => self.plans.remove(&relation),
@@ -239,7 +244,10 @@ impl Holder {
         let mut changes = Batch::default();
         let outcome = change(held, &mut self.tallies, &mut changes);
         self.watches.rows_changed(relation, 0, &changes);
-        for views in &mut self.computed {
+        let reads_own_form = |views: &&mut Maintained| {
+            !views.views().any(|view| self.derived[&view].later.contains_key(&relation))
+        };
+        for views in self.computed.iter_mut().filter(reads_own_form) {
             views.table_changed(relation, &changes, &mut self.tallies, &mut self.watches);
         }
         outcome
@@ -257,8 +265,8 @@ impl Holder {
         let is_for_it =
             |view| self.app.may_read(self.claims.role(), view) || self.app.reads_local_table(view);
         let readers = self.derived.iter().filter(|(view, _)| is_for_it(**view));
-        let readers = readers.map(|(_, it)| (&*self.app, &it.plan));
-        Likeness::new(source, relation, readers)
+        let readers = Vec::from_iter(readers.map(|(_, it)| (self.app_with(&it.later), &it.plan)));
+        Likeness::new(source, relation, readers.iter().map(|(app, plan)| (&**app, *plan)))
     }
 
     /// What a view's lookup of `key` gives.

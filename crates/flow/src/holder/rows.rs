@@ -82,19 +82,25 @@ impl Holder {
         if let Some(table) = self.app.table_fed_by(relation) {
             self.hold_as(table, &self.app.clone());
         } else if self.app[relation].is_device_table() {
-            let feed = self.held.get(&relation.feed()).and_then(|it| it.read(relation.feed()));
-            let sent = feed.iter().flat_map(|all| all.iter()).map(|row| key_of_version(&row));
-            let own = self.own_rows.keys().filter(|it| it.0 == relation).map(|it| it.1.clone());
-            self.show_rows(relation, BTreeSet::from_iter(sent.chain(own)));
+            self.show_rows(relation, self.keys_of(relation));
         }
+    }
+
+    /// Those that edges have sent, or that it has written.
+    pub(super) fn keys_of(&self, table: RelationId) -> BTreeSet<Key> {
+        let feed = self.held.get(&table.feed()).and_then(|it| it.read(table.feed()));
+        let sent = feed.iter().flat_map(|all| all.iter()).map(|row| key_of_version(&row));
+        let own = self.own_rows.keys().filter(|it| it.0 == table).map(|it| it.1.clone());
+        sent.chain(own).collect()
     }
 
     fn show_rows(&mut self, table: RelationId, keys: impl IntoIterator<Item = Key>) {
         let (shown, mut changes) = (self.held[&table].read(table), Batch::default());
-        for key in keys {
-            let before = shown.as_ref().and_then(|all| all.with_prefix(&key).next());
-            let after = self.app[table].row_in(&key, &self.row_state(table, &key));
-            changes.replace(before, after.filter(|_| !self.has_closed(table, &key)));
+        let keys = Vec::from_iter(keys);
+        for key in &keys {
+            let before = shown.as_ref().and_then(|all| all.with_prefix(key).next());
+            let after = self.app[table].row_in(key, &self.row_state(table, key));
+            changes.replace(before, after.filter(|_| !self.has_closed(table, key)));
         }
         self.change(table, |held, tallies, listener| {
             for (row, sign) in changes.iter() {
@@ -104,6 +110,7 @@ impl Holder {
             }
             held.view.run(tallies, &[], listener);
         });
+        self.show_later_columns(table, &keys);
     }
 
     /// Those of these `versions` of `feed` whose keys it shows, and would not with them joined in.

@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 
-use super::Holder;
+use super::{Holder, LaterTables};
 use crate::{
     Claims, Plan, RelationId,
     graph::Sign,
@@ -32,6 +32,7 @@ pub struct Shortfall {
 #[derive(PartialEq)]
 pub(super) struct Derived {
     pub plan: Arc<Plan>,
+    pub later: LaterTables,
     claims: Claims,
 }
 
@@ -73,7 +74,8 @@ impl Holder {
         let is_incomplete =
             self.awaited.contains(&relation) || self.shortfalls.contains_key(&relation);
         let shown = self.plans.iter().filter(|(view, _)| !self.derived.contains_key(view));
-        let readers = shown.filter(|(_, plan)| is_incomplete && inputs(plan).contains(&relation));
+        let readers =
+            shown.filter(|(_, (plan, _))| is_incomplete && inputs(plan).contains(&relation));
         readers.map(|(&view, _)| view).collect()
     }
 
@@ -89,8 +91,7 @@ impl Holder {
             if now.is_some_and(awaits_slices) {
                 continue;
             }
-            let wanted =
-                self.choose_plan(view).map(|plan| Derived { plan, claims: self.claims.clone() });
+            let wanted = self.choose_plan(view);
             if now != wanted.as_ref() {
                 chosen.insert(view, wanted);
             }
@@ -104,14 +105,14 @@ impl Holder {
         self.derive(outdated.map(|(&view, _)| (view, None)).collect());
     }
 
-    /// The plan by which to derive `view`, unless it is to be shown as it is held, or not at all.
-    fn choose_plan(&self, view: RelationId) -> Option<Arc<Plan>> {
+    /// How to derive `view`, unless it is to be shown as it is held, or not at all.
+    fn choose_plan(&self, view: RelationId) -> Option<Derived> {
         let are_held = |inputs: BTreeSet<_>| inputs.iter().all(|id| self.held.contains_key(id));
         let is_sent = self.held.contains_key(&view) && !self.awaited.contains(&view);
-        let plan = match self.plans.get(&view) {
-            Some(plan) => are_held(plan.variables()).then(|| plan.clone())?,
+        let (plan, later) = match self.plans.get(&view) {
+            Some(planned) => are_held(planned.0.variables()).then(|| planned.clone())?,
             None if is_sent || !are_held(self.app.variables_of(view)) => return None,
-            None => self.app.plan_to_derive(view, &self.app)?,
+            None => (self.app.plan_to_derive(view, &self.app)?, LaterTables::new()),
         };
         let Shortfall { is_earlier_slice, is_denied } = self.shortfall_of(&plan);
         // A view that is no longer sent either can follow those of its inputs that are.
@@ -124,7 +125,11 @@ impl Holder {
         let condition = |table: RelationId| {
             condition_of_reads(self.policies.get(&table)?, self.claims.role(), table)
         };
-        stays_within(&self.app, &plan, &condition).then_some(plan)
+        stays_within(&self.app_with(&later), &plan, &condition).then(|| Derived {
+            plan,
+            later,
+            claims: self.claims.clone(),
+        })
     }
 
     /// That of all the inputs of `plan` together.
@@ -148,8 +153,11 @@ impl Holder {
             self.tell_watchers(view, Sign::Removed);
             if self.derived.remove(&view).is_some() {
                 self.computed.iter_mut().for_each(|views| views.forget(view));
+                self.fed_rows.remove(&view);
             }
-            plans.extend(derived.iter().map(|it| (view, it.plan.clone())));
+            plans.extend(
+                derived.iter().filter(|it| it.later.is_empty()).map(|it| (view, it.plan.clone())),
+            );
             self.derived.extend(derived.map(|it| (view, it)));
         }
         self.computed.retain(|views| views.views().next().is_some());
@@ -164,6 +172,11 @@ impl Holder {
                 rows_of,
             ));
         }
-        views.into_iter().for_each(|view| self.tell_watchers(view, Sign::Added));
+        for view in views {
+            if self.derived.get(&view).is_some_and(|it| !it.later.is_empty()) {
+                self.derive_alone(view);
+            }
+            self.tell_watchers(view, Sign::Added);
+        }
     }
 }

@@ -1,7 +1,6 @@
 //! All that a device remembers besides its updates, levels and views: about a hundred bytes.
 //!
 //! Without it no update can be sent, so it is stored twice, in one commit, and again in a [spare](super::Spare).
-//! It is also stored among the outbox's pages whenever a writer begins, so that their copy alone can be sent.
 
 use std::collections::BTreeMap;
 
@@ -27,9 +26,6 @@ pub(super) struct DeviceRecord {
     pub last_sync_ms: Option<u64>,
     /// The cluster's, once an edge has answered.
     pub restoration: Option<u64>,
-    /// How many writers the one among the pages has had.
-    #[serde(skip)]
-    writers_among_pages: u64,
 }
 
 /// Where earlier releases counted what was written between two syncs. It keeps the stored form.
@@ -48,7 +44,6 @@ impl DeviceRecord {
             homing: Homing::new(identity.home),
             last_sync_ms: None,
             restoration: None,
-            writers_among_pages: 0,
         }
     }
 
@@ -69,8 +64,6 @@ impl DeviceRecord {
         }
         record.check_subject(subject)?;
         record.outbox.load_gaps(disk)?;
-        let among_pages = disk.get(&key_among_pages()).and_then(|it| Self::decode(&it));
-        record.writers_among_pages = among_pages.map_or(0, |it| it.outbox.writers);
         Ok(Some(record))
     }
 
@@ -90,8 +83,7 @@ impl DeviceRecord {
         let progress = |it: &Self| (it.writes(), it.outbox.in_doubt(), it.outbox.folded());
         let copies = keys.iter().rev().filter_map(|key| Self::decode(&disk.get(key)?));
         let copy = copies.max_by_key(progress);
-        let places = keys.iter().cloned().chain([key_among_pages()]);
-        let strays = places.filter_map(|key| strays.get(&key)).flatten();
+        let strays = keys.iter().filter_map(|key| strays.get(key)).flatten();
         let others = strays.map(Vec::as_slice).chain([spare]).filter_map(Self::decode);
         // A copy that fits its checksum may be on a page that has gone back.
         let is_ahead = |it: &Self| copy.as_ref().is_none_or(|copy| it.writes() > copy.writes());
@@ -132,17 +124,7 @@ impl DeviceRecord {
         self.outbox.sweep(disk);
         let bytes = stored::encode(self);
         Self::keys().iter().for_each(|key| disk.put(key, &bytes));
-        if std::mem::replace(&mut self.writers_among_pages, self.outbox.writers)
-            != self.outbox.writers
-        {
-            disk.put(&key_among_pages(), &bytes);
-        }
     }
-}
-
-/// It is shorter than a writer's name, with which the key of each page begins.
-fn key_among_pages() -> Vec<u8> {
-    Space::Outbox.key(&[b"record"])
 }
 
 pub(crate) fn has_sound_record(disk: &mut dyn Storage) -> bool {

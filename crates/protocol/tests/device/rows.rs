@@ -289,6 +289,24 @@ fn an_insert_is_reported_after_any_number_of_saves_only_if_none_had_seen_it() {
 }
 
 #[test]
+#[should_panic(expected = "the insert is not reported")]
+fn known_issue_an_insert_that_loses_behind_seventeen_devices_is_not_reported() {
+    let (mut cluster, mut ada, mut bo) = two_with_a_form();
+    ada.edit(10_000, insert(1, "ada"));
+    ada.catch_up(&mut cluster, 0);
+    bo.edit(20_000, insert(1, "bo"));
+    bo.catch_up(&mut cluster, 0);
+    for number in 0..16 {
+        let mut till = worker(&format!("till {number}"), "red");
+        till.catch_up(&mut cluster, 0);
+        till.edit(30_000 + number, insert(1, "till"));
+        till.catch_up(&mut cluster, 0);
+    }
+    ada.catch_up(&mut cluster, 0);
+    assert_eq!(ada.overruled(), "insert red 1 ada false", "the insert is not reported");
+}
+
+#[test]
 fn a_thousand_writers_of_one_key_lose_nothing_in_silence() {
     let (mut cluster, _, mut bo) = two_with_a_form();
     bo.edit(5000, insert(2, "wanted"));
@@ -675,6 +693,35 @@ fn a_new_column_is_written_by_new_games_and_kept_by_old_ones() {
         ["red 1 leak true; red 2 old false", "red 1"]
     );
     assert_eq!(cluster.settled("forms"), "red 1 9 leak true; red 2 5 old false");
+}
+
+#[test]
+fn own_rows_show_at_once_in_a_view_that_reads_a_column_which_the_game_lacks() {
+    let (mut cluster, ada, mut bo) = two_with_a_form();
+    let mut ada = ada.holding("summary");
+    let wider = SQL.replace("note TEXT,", "score BIGINT NOT NULL DEFAULT 5, note TEXT,");
+    let wider = file(&wider.replace(
+        "WHERE done GROUP",
+        "WHERE done AND score > 1 AND team = auth.jwt()->>'team' GROUP",
+    ));
+    cluster.apply(0, wider.clone());
+    bo.update(wider);
+    let score =
+        |it: i64| Edit::Update { table: id("forms"), key: red(1), columns: vec![(2, it.into())] };
+    bo.edit(2000, score(0));
+    bo.catch_up(&mut cluster, 0);
+    ada.catch_up(&mut cluster, 0);
+
+    ada.try_edit(3000, &[finish(1), insert(2, "new"), finish(2)]).unwrap();
+    assert_eq!(ada.shows("summary"), "red 1", "form 1 has the score that another gave it");
+    ada.update(APP.clone());
+    assert_eq!(ada.shows("summary"), "red 1");
+    bo.edit(4000, score(9));
+    bo.catch_up(&mut cluster, 0);
+    ada.catch_up(&mut cluster, 0);
+    assert_eq!(ada.shows("summary"), "red 2");
+    ada.edit(5000, delete(2));
+    assert_eq!(ada.shows("summary"), "red 1");
 }
 
 #[test]
