@@ -105,7 +105,7 @@ impl State {
     ) -> Result<T, Error> {
         self.close_unless_in_place();
         let mut core = self.take_core()?;
-        let resets = core.resets();
+        let (resets, writers) = (core.resets(), core.writers());
         let now = days::unix_s(&self.clock);
         let outcome = self.commit(commit, |disk| {
             // The call may bring the first SQL file that has a use for it.
@@ -113,6 +113,10 @@ impl State {
             call(&mut core, disk)
         })?;
         self.keep_spare(&core);
+        if core.writers() != writers {
+            self.store.iter_mut().for_each(Store::outdate_copies);
+            self.renew_copies(core.record_entry());
+        }
         self.queues.publish(core.take_changes());
         if core.resets() != resets {
             self.queues.reset().for_each(|relation| core.watch(relation));
@@ -166,7 +170,7 @@ impl State {
         if std::mem::replace(&mut self.folded_at_trim, folded) != folded {
             self.store.iter_mut().for_each(Store::outdate_copies);
         }
-        self.renew_copies();
+        self.renew_copies(self.core.as_ref().and_then(|core| core.record_entry()));
         if let Err(error) = self.scrub_disk() {
             tracing::debug!(%error, "cannot scrub the database; the next sync tries again");
         }
@@ -176,8 +180,10 @@ impl State {
     }
 
     /// Damage that this meets is left for the call that needs the page.
-    fn renew_copies(&mut self) {
-        if let Some(Err(error)) = self.store.as_mut().map(Store::renew_copies) {
+    fn renew_copies(&mut self, record: Option<(Vec<u8>, Vec<u8>)>) {
+        let Some(store) = &mut self.store else { return };
+        record.iter().for_each(|(key, value)| store.copy_also(key, value));
+        if let Err(error) = store.renew_copies() {
             tracing::debug!(%error, "cannot renew the copy of the outbox");
         }
     }
@@ -340,7 +346,7 @@ impl State {
         if may_have_gone_back {
             core.suspect_rollback();
         }
-        self.renew_copies();
+        self.renew_copies(core.record_entry());
         self.keep_spare(&core);
         self.queues.reset().for_each(|relation| core.watch(relation));
         Ok(core)

@@ -28,12 +28,22 @@ pub(crate) struct Copies {
     /// What the open transaction has put.
     uncommitted: Vec<(Vec<u8>, Vec<u8>)>,
     has_deleted: bool,
+    /// A record to keep beside those of the space.
+    pub(crate) other: Vec<u8>,
 }
 
 impl Copies {
     pub(crate) fn open(folder: &Path, space: u8) -> Self {
         let path = folder.join(FILE_NAME);
-        Self { space, path, file: None, last: None, uncommitted: Vec::new(), has_deleted: false }
+        Self {
+            space,
+            path,
+            file: None,
+            last: None,
+            uncommitted: Vec::new(),
+            has_deleted: false,
+            other: Vec::new(),
+        }
     }
 
     pub(crate) fn space(&self) -> u8 {

@@ -381,6 +381,11 @@ impl Store {
         self.copies.iter_mut().for_each(|it| it.note_delete(&[it.space()]));
     }
 
+    /// Has the copy end with this entry of another space, from when it is next renewed.
+    pub fn copy_also(&mut self, key: &[u8], value: &[u8]) {
+        self.copies.iter_mut().for_each(|it| it.other = copies::record(key, value));
+    }
+
     /// Adds what that copy lacks, and drops what has been deleted. Call it between transactions.
     pub fn renew_copies(&mut self) -> Result<(), StoreError> {
         let outdated = self.copies.as_ref().filter(|it| it.is_outdated());
@@ -390,7 +395,7 @@ impl Store {
         // If the scan has met damage, the old copy is needed.
         self.save(Term::Lasting)?;
         self.files.check()?;
-        self.copies.iter_mut().for_each(|it| it.replace(&records));
+        self.copies.iter_mut().for_each(|it| it.replace(&[&records[..], &it.other].concat()));
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! All that a device remembers besides its updates, levels and views: about a hundred bytes.
 //!
-//! Without it no update can be sent, so it is stored twice, in one commit, and again in a [spare](super::Spare).
+//! Without it no update can be sent, so it is stored twice, in one commit, and again in a [spare](super::Spare)
+//! and with the copy of the outbox.
 
 use std::collections::BTreeMap;
 

@@ -62,6 +62,18 @@ impl Device {
         Spare { bytes, outline: (saved.wrapping_add(local), held) }
     }
 
+    /// How many writers it has had.
+    pub fn writers(&self) -> u64 {
+        self.record.outbox.writers
+    }
+
+    /// The record's key and value, once it has written. With those among the `strays`, the outbox's pages alone can
+    /// be salvaged. An earlier value will do, unless a [writer](Self::writers) has begun since.
+    pub fn record_entry(&self) -> Option<(Vec<u8>, Vec<u8>)> {
+        let [key, _] = DeviceRecord::keys();
+        (self.record.outbox.writers > 0).then(|| (key, stored::encode(&self.record).into()))
+    }
+
     /// Whether `spare` knows of writes that `disk` lacks, as when the one page that they changed has gone back,
     /// or the database has been emptied.
     pub fn is_behind_spare(disk: &mut dyn Storage, spare: &[u8]) -> bool {
