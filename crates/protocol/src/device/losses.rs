@@ -16,7 +16,9 @@ use driftwood_flow::RelationId;
 use driftwood_lattice::Lattice;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, carried, local_levels, own_levels::OwnLevel, rows::OwnRows, sharing::Missed};
+use super::{
+    Device, carried, local_levels, own_levels::OwnLevel, rows::OwnRows, sharing::Missed, unread,
+};
 use crate::{
     Check, Epoch, OpenError, Storage, SyncReply,
     download::{Subscriptions, set_lengths},
@@ -114,7 +116,9 @@ impl Device {
         if is_restored {
             record.outbox.note_restoration();
             Self::doubt_date(disk);
+            let is_sparing = !self.losses.is_resetting();
             self.begin_reset(disk);
+            unread::set_sparing(disk, is_sparing);
         }
         let is_sealed = self.record.outbox.seal(&reply.sealed);
         self.record.restoration = Some(reply.restoration);
@@ -134,6 +138,7 @@ impl Device {
         self.losses.outdated = Some(self.subscriptions.relations().collect());
         self.losses.epoch = None;
         set_pending_check(disk, None);
+        unread::set_sparing(disk, false);
         carried::erase(disk);
         self.refetch_outdated(disk);
     }
@@ -177,8 +182,11 @@ impl Device {
             Subscriptions::open(self.app.clone(), &self.identity.claims_in_role(), disk)?;
         if is_over {
             let unsafe_totals = self.unsafe_totals(disk)?;
-            OwnLevel::rebuild(disk, &self.app, &unsafe_totals)?;
-            self.forget_unread_writes(disk)?;
+            let spared = self.spared_tallies(disk)?;
+            OwnLevel::rebuild(disk, &self.app, &unsafe_totals, &spared)?;
+            if spared.is_empty() {
+                self.forget_unread_writes(disk)?;
+            }
             self.erase_unsendable_rows(disk);
         }
         self.rows = OwnRows::load(disk, self.subscriptions.holder_mut())?;

@@ -4,6 +4,8 @@
 //! it never exceeds the true total, reaches a cap even offline, and falls only in a reset. Bounds are
 //! kept with the views; what writes made of them is kept here. Cost: one record for each key written.
 
+use std::collections::BTreeSet;
+
 use driftwood_flow::{App, Holder, Key, RelationId};
 use driftwood_lattice::Level;
 use serde::{Deserialize, Serialize};
@@ -38,15 +40,21 @@ impl OwnLevel {
 
     /// Ends a reset. A number can no longer be split into what was lost and what was not. So each falls
     /// to the edge's bound, or to the `unsafe_totals` if they are more. They cannot
-    /// go on top of it: if a reply was lost, the bound counts some of them already.
+    /// go on top of it: if a reply was lost, the bound counts some of them already. The `spared` tallies stay.
     pub fn rebuild(
         disk: &mut dyn Storage,
         app: &App,
         unsafe_totals: &Levels,
+        spared: &BTreeSet<RelationId>,
     ) -> Result<(), OpenError> {
         let mut kept = Vec::new();
-        Self::scan(disk, app, |place, _| {
-            kept.extend(unsafe_totals.get(&place).map(|&level| (place, Self::new(level))));
+        Self::scan(disk, app, |place, own| {
+            let level = if spared.contains(&place.0) {
+                Some(&own.level)
+            } else {
+                unsafe_totals.get(&place)
+            };
+            kept.extend(level.map(|&level| (place, Self::new(level))));
         })?;
         disk.delete_prefix(&Space::Levels.key(&[]));
         kept.into_iter().for_each(|((tally, key), own)| own.save(disk, tally, &key));

@@ -3,8 +3,11 @@
 //! No edge judges a claim about such a total, since the verdict would give it away. So beside its
 //! [checks](super::losses) the device asks how each writer stands that has made such a write.
 //! A keeper may only be behind, so what it lacks counts as lost only after a roll call.
+//! The reset after a restore, which no check precedes, leaves those totals to the check that follows it.
 //!
 //! Cost: none without such a tally. Otherwise about 40 bytes for each writer, until the next reset.
+
+use std::collections::BTreeSet;
 
 use driftwood_flow::RelationId;
 use serde::{Deserialize, Serialize};
@@ -104,7 +107,30 @@ impl Device {
         Ok(all)
     }
 
-    /// After a reset, the device's numbers have only the writes that are not safe.
+    /// The tallies whose numbers outlast the reset that is ending, since the next check will ask about all that is in them.
+    pub(super) fn spared_tallies(
+        &self,
+        disk: &mut dyn Storage,
+    ) -> Result<BTreeSet<RelationId>, OpenError> {
+        let outbox = &self.record.outbox;
+        let may_spare = disk.get(&sparing_key()).is_some()
+            && outbox.in_doubt() == 0
+            && outbox.gaps().refused().is_empty()
+            && !UnreadWrites::load_all(disk)?.is_empty();
+        set_sparing(disk, false);
+        // A number that an edge has once raised has others' writes in it too.
+        let was_read = |tally| {
+            let is_read =
+                |id| self.subscriptions.holds(id) || self.app.may_read(&self.identity.role, id);
+            self.app
+                .relations()
+                .any(|(id, _)| is_read(id) && self.app.variables_of(id).contains(&tally))
+        };
+        let tallies = self.app.relations().filter(|(_, it)| may_spare && it.tally_kind().is_some());
+        Ok(tallies.map(|(id, _)| id).filter(|&id| self.is_unread(id) && !was_read(id)).collect())
+    }
+
+    /// After a reset that spares none, the device's numbers have only the writes that are not safe.
     pub(super) fn forget_unread_writes(&self, disk: &mut dyn Storage) -> Result<(), OpenError> {
         for mut writes in UnreadWrites::load_all(disk)? {
             let safe = self.record.outbox.stream(writes.nonce).map_or(u64::MAX, |it| it.safe);
@@ -116,6 +142,15 @@ impl Device {
         }
         Ok(())
     }
+}
+
+/// Says whether the reset that is under way has begun with no sign that these writes are lost.
+pub(super) fn set_sparing(disk: &mut dyn Storage, is_sparing: bool) {
+    if is_sparing { disk.put(&sparing_key(), &[1]) } else { disk.delete(&sparing_key()) }
+}
+
+fn sparing_key() -> Vec<u8> {
+    Space::Device.key(&[b"reset spares unread"])
 }
 
 fn key(nonce: &[u8]) -> Vec<u8> {
