@@ -18,18 +18,18 @@ Each is in `faults/cases/`, but for `export-ignores-later-writes-to-rows-after-a
 | Guards and bounds | 15 of 15 |  |
 | Operating and connectors | 15 of 20 | `doubts-omit-what-a-restored-keeper-has-folded`, `export-loses-a-delete-that-row-security-forbids`, `rival-table-empties-its-export-in-silence`, `rival-columns-stop-the-whole-export-for-good`, `exported-device-table-refuses-a-write-of-one-megabyte` |
 
-Some pass with less than a whole cure. A closed day's rows still leave a device's view slowly. Old rows still show `NULL` under a new computed default, which `apply` now says. Rust still converts NaN to `NULL`. An application of `cd8b256e` still fails after a restore is thrown away.
+Some pass with less than a whole cure. A closed day's rows still leave a device's view slowly. Old rows still show `NULL` under a new computed default, which `apply` now says. An application of `cd8b256e` still fails after a restore is thrown away.
 `late-edge-passes-for-silent-while-the-cluster-heals` and `retries-keep-a-large-cluster-from-being-current` also passed once before their fixes, so they do not show their bugs every time. A simulator script and `phones-retry-at-edges-that-are-all-stale` do.
 
 ### The known bugs
 
 | State | Numbers |
 |---|---|
-| Fixed | K1, K3, K4, K6, K22, K73, K77, K78, K98, K151 to K155 but for K153, K163 to K165. Of those, K4, K6, K77, K78, K98 and the console's were fixed in `2645536c`. |
+| Fixed | K1, K3, K4, K6, K22 to K25, K73, K77, K78, K98, K147, K148, K151 to K155 but for K153, K163 to K165. Of those, K4, K6, K77, K78, K98 and the console's were fixed in `2645536c`. |
 | Fixed in part | K2 (devices that hold the row, unless the winner has saved it again), K5 (a device's insert), K8, K99 (rows), K113 (long SQL files), K167 (no false "current" in 900 histories of each kind; one other failure) |
 | Better at 24 to 150 edges, and not run at 300 or 1,000 | K34, K36, K168, K171, K172 |
 | Features, which were taken out | K153, the console's choice of slices. K169, compound tallies. |
-| Open, with an expected failure | K11, K14, K15, K23 to K27, K31, K45, K51 to K55, K58, K59, K62 to K65, K68, K74 to K76, K79, K81 to K83, K85, K86, K92, K94, K97, K101 to K103, K105, K117, K119, K120, K128, K135 to K137, K139, K140, K144, K146 to K148, K150, K166 |
+| Open, with an expected failure | K11, K14, K15, K26, K27, K31, K45, K51 to K55, K58, K59, K62 to K65, K68, K74 to K76, K79, K81 to K83, K85, K86, K92, K94, K97, K101 to K103, K105, K117, K119, K120, K128, K135 to K137, K139, K140, K144, K146, K150, K166 |
 | Open, with no test | All the others: K7, K9, K10, K12, K13, K16 to K21, K28 to K30, K32, K33, K35, K37 to K44, K46 to K50, K56, K57, K60, K61, K66, K67, K69 to K72, K80, K84, K87 to K91, K93, K95, K96, K100, K104, K106 to K112, K114 to K116, K118, K121 to K127, K129 to K134, K138, K141 to K143, K145, K149, K156 to K162 |
 
 K170, the "other" wrong answers, were four: a closed day's row that expires while its call's adds count; an import's empty token; and 16 stale answers among 1,000 edges, which are all open; and an `APPROX_DISTINCT` count that an import took for one text, which went with that type.
@@ -41,11 +41,15 @@ Of the open ones, only these were tried at all.
 
 | Bug | What |
 |---|---|
-| K2 | A row keeps only its parent and the root of its line, which are the same whether or not a rival had seen the insert. To report every insert that is beaten would be false after any two saves. |
-| K147 | A file must mean the same to every release, and a device knows its file by a digest. So a longer default must be written into the text, by the user or by `apply`. To demand it of the user refuses files that follow the manual of `cd8b256e`. To have `apply` write it makes the cluster's file differ from the application's. Neither was built. |
+| K2 | Fixed for lines of up to 16 devices: see [lines](rule-for-rows.md#lines). |
+| K147 | A file must mean the same to every release, and a device knows its file by a digest. So a longer default must be written into the text, by the user or by `apply`. To demand it of the user refuses files that follow the manual of `cd8b256e`. To have `apply` write it makes the cluster's file differ from the application's. Neither was built. A device now [keeps what expires](bugs/expired-writes-were-only-counted.md), whatever `keep` is. |
+| K5, for updates and stamps | To decline an update's call is a small change in `row_review.rs`, and was not made. An update has no line, so an edge that lacks the first copy of a retry cannot tell it from a late one. It would refuse a call that has counted, and the application would make it again. It would also refuse one of two tills' sales whenever both set one column. A stamp can be committed at any edge, any number of times, so no edge can refuse it for good either. Only keepers could decide, when they count. |
+| A write to a key that a view leaves out | A length from the clock would beat counted histories, but edges take none above 2^25, which leaves whole minutes, and it changes who wins among informed writers. To report the write tells a role whether a key is in a set that it may not read. To refuse the file refuses the usual `NOT EXISTS`, whose keys also come and go. A keeper could write the next length when it first counts a write of length 1, which was not built. |
+| A token's last 64 adds | To drop the adds of the busiest key first passes the case, and not 70 different keys. To merge a key's adds loses their names, so a token that is joined twice would ask for too much, for good. To refuse the join ends a session that joins every token. |
+| A phone with one address | Asking at the first sync is one line. But a device that is given one address, such as a proxy's, would then go around it in every cluster that has never changed, and most fault cases hold a phone at an edge in that way. Only Rust and JavaScript can clear `learns_edges`, so the other SDKs need that first. |
 | K11 to K13 | The seven designs were read again, and none was built. |
 | K18 | Not reproduced apart from the first stop: a lone edge notices, and one with mates loses only what it alone had saved. |
-| K23 | It shows only for local tables. Unsent adds survived six kinds of overwrite. |
+| K23 | [Fixed](bugs/damage-locked-a-phone.md). |
 | K65 | An insert at a wiped edge would lose to the older row in silence. |
 | K97 | To retire a pack at each removal needs a measurement under load. |
 | K100 | The phrase that would allow such a grant is not in a file's digest, so to add it would change nothing. |

@@ -27,6 +27,22 @@ The edge that takes a write compares it with its row, and names those with no ef
 
 Whether a winner had *seen* a write cannot be stored exactly either. An insert names the birth that it replaced, skipping its own writer's, and the first of its line. That tells all but long lines of several writers. So a phone can report an insert that loses after its sync, from a record of 25 bytes on disk. For an update that is sent again nothing tells, and it is reported only if the winner's clock is ahead: a false report would have the application undo a later edit.
 
+## Lines
+
+A parent and a root do not tell whether a rival had seen an insert, once the row has been saved twice more. A device then missed a loss after its sync, and after a lost reply reported a sale that had counted.
+
+So an insert also carries a *line*: for each of the last 16 devices that it descends from, the time of that one's last insert. It never decides which row shows.
+
+| Option | Verdict |
+|---|---|
+| The last n births | A server that saves a row 100 times pushes everything out, and each such row pays for all n. |
+| A Bloom filter of all births | 32 bytes miss a third of the losses after 100 saves, by the usual formula, and no rule can be stated. |
+| The losers, noted at the merge | An edge may meet the loser only after the winner has been saved again. |
+| **One entry for each device, and none for servers** | Taken. Only a device asks later, and only about its last insert. A first insert pays nothing, a row that only servers replace 3 bytes, and any row at most about 130. |
+
+Where a line does not reach back, nothing is reported, since a false report doubles a sale. The exception is a winner from `cd8b256e`, whose edges report nothing when a write comes.
+The lines follow the tail of a state, so earlier programs skip them, and the storage version stays.
+
 ## Wrong guesses
 
 - **An old insert that has beaten a delete can be stored in the later life.** It then seemed to have seen what it had not, and beat an old insert that version 11 keeps. The mixed model found it.

@@ -351,3 +351,9 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A lost reply hid that a later update was overruled](lost-reply-hid-an-overruled-update.md)
 - [A sale behind two saves still counted its stock](sale-behind-two-saves-counted-its-stock.md)
 - [One refused row had every large row sifted](sifting-took-every-large-row.md)
+- [A write to a closed day left only a number](expired-writes-were-only-counted.md)
+- [A step of the clocks within a day was forgotten](step-within-a-day-was-forgotten.md)
+- [Two saves hid an insert's fate](two-saves-hid-an-inserts-fate.md)
+- [Damage locked a phone, or went unnoticed while it ran](damage-locked-a-phone.md)
+- [A later SQL file changed kept rows, and hid own ones](later-file-changed-or-froze-a-view.md)
+- [A restore lowered write-only counts that had lost nothing](restore-lowered-write-only-counts.md)

@@ -21,7 +21,7 @@ An independent check of `cd8b256e` found these. Each test is a case in `faults/c
 | C# saved U+FFFD for half an emoji | `Encoding.UTF8` replaces | An encoding that throws | `csharp-merges-keys-that-end-in-half-an-emoji` |
 | Two phones of one subject erased each other's pieces, and might never get through. It was known | An edge kept one batch for each subject | It keeps eight. One subject can so hold a quarter of that room, and not a thirty-second | `two-phones-of-one-player-erase-each-others-pieces` |
 
-Rust's `Value::from(f64)` still gives `NULL` for what is not finite. It cannot fail, and SQL's arithmetic rests on it, so a fix must remove it from a released interface.
+Rust's `Value::from(f64)` gave `NULL` for what is not finite. It cannot fail, and to remove it would break every program that writes a number. So it now gives a value that holds the NaN, which the checks of rows, keys, defaults, parameters and constants refuse. SQL's arithmetic has `Value::computed`. The test is `a_number_that_is_not_finite_is_refused_wherever_it_is_given`.
 
 ## A local table that is declared anew
 
