@@ -460,6 +460,8 @@ fn a_damaged_spare_is_not_believed_and_is_written_anew() {
     let database = database_with_200_plays(&cluster);
     let path = cluster.path("a/driftwood.spare");
     let sound = fs::read(&path).unwrap();
+    // That has the record too.
+    fs::remove_file(cluster.path("a/driftwood.outbox")).unwrap();
     for at in 0..sound.len() {
         let mut damaged = sound.clone();
         damaged[at] ^= 1;
