@@ -96,7 +96,8 @@ impl Attempt<'_> {
     async fn connect(&self, run: &Run) -> Result<Connection, CallError> {
         let before = self.link.watch.begin(Part::Connect);
         let limit = self.is_hurried.then(|| first_connection_limit(self.silence, SILENCE));
-        let connection = run.https.connect_within(self.edge, self.silence, limit, self.link).await?;
+        let connection =
+            run.https.connect_within(self.edge, self.silence, limit, self.link).await?;
         self.link.watch.begin(before);
         Ok(connection)
     }

@@ -101,7 +101,12 @@ impl Book {
     }
 
     /// Of two mates that both answer, the one that lacks far more of the batches that came before so many, and how many.
-    fn sole_late_mate(&self, before: u64, pending: &PendingLog, io: &Io) -> Option<(EdgeId, usize)> {
+    fn sole_late_mate(
+        &self,
+        before: u64,
+        pending: &PendingLog,
+        io: &Io,
+    ) -> Option<(EdgeId, usize)> {
         let mates = <[EdgeId; 2]>::try_from(&self.mates[..]).ok();
         let mates = mates.filter(|it| it.iter().all(|&mate| io.links.is_alive(mate, io.now)))?;
         let mut lacked = mates.map(|mate| {

@@ -9,7 +9,10 @@ use crate::{
     batch::{Batch, BatchId},
     edge::{
         Io,
-        ledger::{Book, Event, Ledgers, PendingLog, SETTLE_MS, loss::twins::Admissions, visibility::third_disks::is_answering},
+        ledger::{
+            Book, Event, Ledgers, PendingLog, SETTLE_MS, loss::twins::Admissions,
+            visibility::third_disks::is_answering,
+        },
         links::Session,
         message::Message,
         tree::{Entries, Node, Shape, Tree},
@@ -446,10 +449,9 @@ impl Ledgers {
 
     fn retry_overdue(&mut self, io: &mut Io) {
         self.retry_queues.retain(|_, retry_queue| !retry_queue.is_idle());
-        let overdue = self
-            .retry_queues
-            .iter_mut()
-            .flat_map(|(&to, it)| it.overdue(to, io.links, io.now).into_iter().map(move |id| (to, id)));
+        let overdue = self.retry_queues.iter_mut().flat_map(|(&to, it)| {
+            it.overdue(to, io.links, io.now).into_iter().map(move |id| (to, id))
+        });
         for (peer, id) in Vec::from_iter(overdue) {
             io.note("batches_retried");
             io.links.suspect(peer, io.now);

@@ -173,7 +173,9 @@ impl RetryQueue {
         }
         let is_moving = now < self.moved_at + RETRY_MS;
         let is_lost = |at: Millis| {
-            at <= now && (!is_moving || at < self.overtaken_until) && !links.is_queued(peer, at, now)
+            at <= now
+                && (!is_moving || at < self.overtaken_until)
+                && !links.is_queued(peer, at, now)
         };
         let (mut lost, mut next_at) = (Vec::new(), now + RETRY_MS);
         for (&id, &(at, _)) in &self.unanswered {

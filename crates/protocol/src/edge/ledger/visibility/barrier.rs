@@ -140,7 +140,11 @@ fn ledgers_among(places: &BTreeMap<BatchId, u64>) -> impl Iterator<Item = Ledger
 }
 
 /// The other edges that have a batch, but for those that are about to take their disks away.
-pub(super) fn copies_of(id: BatchId, layout: &Layout, links: &Links) -> impl Iterator<Item = EdgeId> {
+pub(super) fn copies_of(
+    id: BatchId,
+    layout: &Layout,
+    links: &Links,
+) -> impl Iterator<Item = EdgeId> {
     links.confirmations.holders(id).filter(|&it| !links.may_be_dead(it) && !layout.is_retired(it))
 }
 
@@ -186,7 +190,8 @@ impl Ledgers {
     pub(in crate::edge::ledger) fn expose(&mut self, id: BatchId, try_at: Millis, io: &Io) {
         if !self.is_durable(id, io.links) && !self.barrier.places.contains_key(&id) {
             let Barrier { exposed, places, next_place, search, .. } = &mut self.barrier;
-            exposed.insert(*next_place, Exposed { id, quest: search.begin(*next_place, try_at, io) });
+            exposed
+                .insert(*next_place, Exposed { id, quest: search.begin(*next_place, try_at, io) });
             places.insert(id, *next_place);
             *next_place += 1;
             if self.has_edits(id) {

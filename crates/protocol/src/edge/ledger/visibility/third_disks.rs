@@ -124,7 +124,8 @@ impl Ledgers {
     pub(in crate::edge::ledger) fn resume_search(&mut self, id: BatchId) {
         let barrier = &mut self.barrier;
         if let Some(&place) = barrier.places.get(&id)
-            && let Some(it) = barrier.exposed.get_mut(&place).filter(|it| it.quest.look_at.is_none())
+            && let Some(it) =
+                barrier.exposed.get_mut(&place).filter(|it| it.quest.look_at.is_none())
         {
             barrier.search.plan(place, &mut it.quest, 0);
         }
@@ -182,14 +183,16 @@ impl Ledgers {
         let mates = self.books.values().flat_map(|book| &book.mates).copied();
         let absent = Vec::from_iter(mates.filter(|&it| !is_answering(it, io)));
         if absent.iter().any(|it| !search.absent.contains(it)) {
-            let recent = exposed.iter_mut().rev().take_while(|it| io.now < it.1.quest.patient_until);
+            let recent =
+                exposed.iter_mut().rev().take_while(|it| io.now < it.1.quest.patient_until);
             for (&place, it) in recent.filter(|it| !it.1.quest.has_tried_stand_in()) {
                 search.plan(place, &mut it.quest, io.now);
             }
         }
         search.absent = absent;
         let edges = io.links.alive(io.now);
-        let edges = edges.chain(waiting.iter().copied().filter(|&it| !io.links.is_alive(it, io.now)));
+        let edges =
+            edges.chain(waiting.iter().copied().filter(|&it| !io.links.is_alive(it, io.now)));
         let edges = edges.map(|it| (it, io.links.session(it), io.links.may_be_dead(it)));
         let reach = (io.links.era(), edges.collect());
         if search.reach != reach {
