@@ -8,6 +8,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A lone edge that did as `grow` advised stopped answering reads](advice-of-grow.md)
 - [Apply moved the columns of a view's key](apply-moved-a-views-key.md)
 - [A keeper on a backup from a pact never merged with its mates](backup-from-a-lost-pact.md)
+- [A busy edge never left out a dead one](dead-edge-was-not-left-out-under-load.md)
 - [A backup restored to lower counts, or to half a write](backup-lacked-counts.md)
 - [Backup of a short ledger drops its counts](backup-of-a-short-ledger-drops-its-counts.md)
 - [`backup` refused its own unfinished folder, and any cluster whose seats were moving](backup-refused.md)
