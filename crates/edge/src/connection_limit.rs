@@ -34,7 +34,11 @@ impl ConnectionLimit {
 
     /// The next connection, and its place. Others wait in the kernel's backlog.
     pub async fn admit(&self, listener: &TcpListener) -> (TcpStream, Share) {
-        let stream = socket::accept(listener).await;
+        self.find_place(socket::accept(listener).await).await
+    }
+
+    /// The same, for one that has been accepted.
+    pub async fn find_place(&self, stream: TcpStream) -> (TcpStream, Share) {
         let mut place = pin!(self.places.take(1));
         loop {
             match timeout(SWEEP_EVERY, &mut place).await {

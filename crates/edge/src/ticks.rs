@@ -2,33 +2,50 @@
 //!
 //! Each waking begins with cold caches, and each commit costs the same however little it holds. So
 //! the core takes one turn in a tick, as its [pace](crate::driver) decides. And a thread that has
-//! served every ready socket rests for a moment, while more packets gather.
+//! served every ready socket rests for a moment, while more packets gather. New connections
+//! wait in the kernel, and come in as one *group* shortly before each tick. So one handshake warms the
+//! caches for the next, and their syncs still make that tick.
 //!
-//! Invariants: a thread rests only once it has found nothing to do, so ticks cost no capacity. Only
-//! devices wait: a server's connection ends a rest, and links have a thread that takes no part.
+//! Invariants: a thread rests only once it has found nothing to do, and a group takes every connection
+//! that waits, so ticks cost no capacity. A server's connection ends a rest once it has shown its token,
+//! and links have a thread that takes no part.
 
 use std::{
     cell::Cell,
     collections::VecDeque,
     future::poll_fn,
     io,
+    ops::Range,
     os::fd::RawFd,
     pin::pin,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
+use futures_util::FutureExt;
 use mio::{Events, Interest, Poll, Registry, Token, Waker, unix::SourceFd};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::coop::unconstrained,
+};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::socket;
 
 /// A return meets two or three (`journal/ticks.md`).
 const REST: Duration = Duration::from_millis(10);
+/// How long before a tick new connections come in: time for their handshakes, a rest, and their requests.
+const LEAD: Duration = Duration::from_millis(20);
+/// So many handshakes gain little by waiting for more.
+const FULL_GROUP_CONNECTIONS: u32 = 24;
 /// So many different devices within [`CROWD_TIME`] are a crowd. One that syncs in a loop is none.
 const CROWD_DEVICES: usize = 8;
 const CROWD_TIME: Duration = Duration::from_secs(1);
 
 thread_local! {
     static STAGE: Cell<Stage> = const { Cell::new(Stage::Rested) };
+    /// When this thread next lets connections in, if it is the one that accepts them.
+    static NEXT_GROUP: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 /// How far a thread has come since a [counted](count_work) task last ran on it.
@@ -46,6 +63,15 @@ pub(crate) struct Ticks {
     /// The last different subjects to connect, hashed, and when each last did. The oldest is first.
     devices: Mutex<VecDeque<(u64, Instant)>>,
     bells: Mutex<Vec<Waker>>,
+    /// From the core's last tick to its next. It is empty if the core has no time to wait.
+    tick: Mutex<Option<Range<Instant>>>,
+}
+
+/// New connections that come in together.
+pub(crate) struct Group {
+    /// When they began to gather.
+    since: Instant,
+    connections: u32,
 }
 
 /// How one thread rests between ticks.
@@ -74,6 +100,23 @@ impl Ticks {
         devices.len() == CROWD_DEVICES && now < devices[0].1 + CROWD_TIME
     }
 
+    /// The core has begun a tick.
+    pub fn note_tick(&self, began: Instant, length: Duration) {
+        *lock(&self.tick) = Some(began..began + length);
+    }
+
+    /// When the connections after `group` should come in. `None` is at once.
+    fn next_group_at(&self, group: &Group, now: Instant) -> Option<Instant> {
+        let tick = lock(&self.tick).clone().filter(|it| !it.is_empty() && self.is_crowded(now))?;
+        let length = tick.end - tick.start;
+        // Later ticks are taken to follow at the same distance. That of `group` itself is too near.
+        let earliest = now + LEAD + length / 4;
+        let later_ticks = earliest.saturating_duration_since(tick.end).div_duration_f64(length);
+        let before_tick = tick.end + length.mul_f64(later_ticks.ceil()) - LEAD;
+        let until_full = (now - group.since) * FULL_GROUP_CONNECTIONS / group.connections.max(1);
+        Some(before_tick.min(now + until_full))
+    }
+
     /// Ends every thread's rest, since the core has answers for them.
     pub fn ring(&self) {
         // A bell that fails costs a tick.
@@ -89,14 +132,49 @@ impl Ticks {
     }
 }
 
+impl Group {
+    pub fn new(now: Instant) -> Self {
+        Self { since: now, connections: 0 }
+    }
+
+    /// The next connection. If none waits, this group is over, and the next one gathers.
+    pub async fn next(&mut self, listener: &TcpListener, ticks: &Ticks) -> TcpStream {
+        // Unconstrained, or a task that has used up its share of the thread would find none.
+        let stream = match unconstrained(socket::accept(listener)).now_or_never() {
+            Some(stream) => stream,
+            None => {
+                self.gather_next(ticks).await;
+                socket::accept(listener).await
+            }
+        };
+        self.connections += 1;
+        stream
+    }
+
+    async fn gather_next(&mut self, ticks: &Ticks) {
+        let now = Instant::now();
+        let next_at = ticks.next_group_at(self, now);
+        *self = Self::new(now);
+        NEXT_GROUP.set(next_at);
+        if let Some(at) = next_at {
+            tokio::time::sleep_until(at.into()).await;
+        }
+    }
+}
+
 impl Rest {
     /// Call it when the thread's runtime has no task to run, and is about to wait for its sockets.
     pub fn take(&mut self) {
         let looks_again = match STAGE.get() {
             Stage::Worked => self.ticks.is_crowded(Instant::now()),
-            // The bell may have rung before this rest began.
             Stage::Looked => {
-                self.bell.poll(&mut self.events, Some(REST)).is_ok() && !self.events.is_empty()
+                let until_group = || NEXT_GROUP.get()?.checked_duration_since(Instant::now());
+                let length = until_group().map_or(REST, |it| it.min(REST));
+                // The bell may have rung before this rest began.
+                let has_rung = self.bell.poll(&mut self.events, Some(length)).is_ok()
+                    && !self.events.is_empty();
+                // The runtime's own wait would end for each connection that joins the next group.
+                has_rung || until_group().is_some()
             }
             Stage::Rested => false,
         };
@@ -178,6 +256,26 @@ mod tests {
         assert!(has_rung() && !has_rung());
         server.write_all(b"GET").unwrap();
         assert!(has_rung());
+    }
+
+    #[test]
+    fn in_a_crowd_connections_gather_until_shortly_before_a_tick_or_until_a_group_is_full() {
+        let (ticks, start, ms) = (Ticks::default(), Instant::now(), Duration::from_millis);
+        let next_group_after = |now_ms, connections| {
+            let group = Group { since: start + ms(now_ms) - ms(40), connections };
+            let at = ticks.next_group_at(&group, start + ms(now_ms))?;
+            Some((at - start).as_millis())
+        };
+        ticks.note_tick(start, ms(40));
+        assert_eq!(next_group_after(5, 1), None);
+        (0..CROWD_DEVICES).for_each(|n| ticks.note_device(&n.to_string(), start));
+        assert_eq!(next_group_after(5, 1), Some(20));
+        assert_eq!(next_group_after(22, 1), Some(60));
+        assert_eq!(next_group_after(22, 4 * FULL_GROUP_CONNECTIONS), Some(32));
+        // A core that is stuck holds no connection back for longer.
+        assert_eq!(next_group_after(422, 1), Some(460));
+        ticks.note_tick(start, Duration::ZERO);
+        assert_eq!(next_group_after(5, 1), None);
     }
 
     #[test]

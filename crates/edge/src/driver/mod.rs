@@ -260,6 +260,7 @@ impl Driver {
             backlog.release_group(pace.gathered_until().map(|until| until.min(began)));
             pace.note_turn(began);
             pace.plan_tick(began, events.ticks.is_crowded(began) && !has_more);
+            events.ticks.note_tick(began, pace.pause(began));
         }
         metrics.group_events.observe(count.into());
         (began, ControlFlow::Continue(()))

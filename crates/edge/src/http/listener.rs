@@ -10,7 +10,7 @@ use std::{
     os::fd::{AsRawFd, RawFd},
     pin::pin,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use axum::{
@@ -39,7 +39,7 @@ use crate::{
     readers::{Reader, Readers},
     socket::{Socket, within},
     threads::{Dispatcher, NetworkThreads},
-    ticks::{Bell, count_work},
+    ticks::{Bell, Group, count_work},
     tls::WRITE_BYTES,
 };
 
@@ -84,9 +84,13 @@ async fn accept(listener: TcpListener, service: Arc<Service>, dispatcher: Dispat
     let limit = ConnectionLimit::new(CONNECTIONS);
     let (subjects, readers) = (Subjects::default(), Readers::default());
     tokio::spawn(watch_readers(readers.clone(), service.clone()));
-    while let Some((stream, place)) =
-        service.stopping.run_until_cancelled(limit.admit(&listener)).await
-    {
+    let mut group = Group::new(Instant::now());
+    loop {
+        let next = async {
+            let stream = group.next(&listener, service.inbox.ticks()).await;
+            limit.find_place(stream).await
+        };
+        let Some((stream, place)) = service.stopping.run_until_cancelled(next).await else { break };
         let service = service.clone();
         let visitor = Visitor::new(subjects.clone());
         let (limit, reader) = (limit.clone(), readers.new_reader());

@@ -1,22 +1,123 @@
-//! Returning freed memory to the system.
+//! Returning freed memory to the system, and holding the rest in huge pages.
 //!
 //! A catalog that arrives at once, or a whole download, leaves megabytes free in the middle of the
 //! heap, and the C library by itself only ever gives back the end of it.
+//!
+//! A busy edge's work is scattered over its whole heap, so much of it is looking up pages. To ask for
+//! huge pages everywhere would cost half as much memory again (`journal/huge-pages.md`). So only ranges
+//! that are nearly all resident anyway are joined into one, and only in a crowd of devices.
 
-use std::time::Duration;
+#![allow(unsafe_code, reason = "no library has these calls, and none changes what memory holds")]
 
+use std::{
+    fs, io,
+    ops::Range,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use crate::ticks::Ticks;
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
 const TRIM_EVERY: Duration = Duration::from_secs(10);
+/// Trimming breaks up huge pages, and each must then be copied again.
+const TRIM_JOINED_EVERY: Duration = Duration::from_secs(60);
 
-pub(super) async fn give_back_regularly() {
-    loop {
-        tokio::time::sleep(TRIM_EVERY).await;
-        #[cfg(all(target_os = "linux", target_env = "gnu"))]
-        #[allow(
-            unsafe_code,
-            reason = "it takes no pointer, and any thread may call it at any time"
-        )]
-        unsafe {
-            libc::malloc_trim(0);
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const PAGE_BYTES: usize = 4096;
+const PAGES: usize = HUGE_PAGE_BYTES / PAGE_BYTES;
+const RESIDENT_PAGES_MIN: usize = PAGES / 8 * 7;
+
+/// Looks after the heap for as long as the process lives.
+pub(super) fn tend(ticks: Arc<Ticks>) -> io::Result<()> {
+    let (mut trimmed_at, mut is_joined) = (Instant::now(), false);
+    let tend = move || {
+        loop {
+            thread::sleep(LOOK_EVERY);
+            let is_crowded = ticks.is_crowded(Instant::now());
+            let is_due = match is_joined {
+                true => trimmed_at.elapsed() >= TRIM_JOINED_EVERY,
+                false => trimmed_at.elapsed() >= TRIM_EVERY || is_crowded,
+            };
+            if is_due {
+                // SAFETY: it takes no pointer, and any thread may call it at any time.
+                unsafe { libc::malloc_trim(0) };
+                (trimmed_at, is_joined) = (Instant::now(), false);
+            }
+            if is_crowded {
+                // A system that has no huge page to spare, or is older than Linux 6.1, only runs slower.
+                _ = join_dense_pages();
+                is_joined = true;
+            }
         }
+    };
+    thread::Builder::new().name("memory".into()).spawn(tend).map(drop)
+}
+
+fn join_dense_pages() -> io::Result<()> {
+    let maps = fs::read_to_string("/proc/self/maps")?;
+    let starts = maps.lines().filter_map(parse_heap).flat_map(huge_page_starts);
+    for start in starts.filter(|&start| resident_pages(start) >= RESIDENT_PAGES_MIN) {
+        // SAFETY: the kernel checks the range, and keeps its contents.
+        if unsafe { libc::madvise(start as _, HUGE_PAGE_BYTES, libc::MADV_COLLAPSE) } != 0 {
+            let error = io::Error::last_os_error();
+            // It may be only this range that is busy.
+            if error.kind() != io::ErrorKind::WouldBlock {
+                return Err(error);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The addresses in a line of `/proc/self/maps`, if they are writable and belong to no file.
+fn parse_heap(line: &str) -> Option<Range<usize>> {
+    let [addresses, "rw-p", _, _, "0", ..] = Vec::from_iter(line.split_whitespace())[..] else {
+        return None;
+    };
+    let (start, end) = addresses.split_once('-')?;
+    Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+}
+
+fn huge_page_starts(addresses: Range<usize>) -> impl Iterator<Item = usize> {
+    let whole = addresses.start.div_ceil(HUGE_PAGE_BYTES)..addresses.end / HUGE_PAGE_BYTES;
+    whole.map(|page| page * HUGE_PAGE_BYTES)
+}
+
+/// Too few where pages are larger than [`PAGE_BYTES`], or the range has been unmapped.
+fn resident_pages(start: usize) -> usize {
+    let mut pages = [0_u8; PAGES];
+    // SAFETY: it writes a byte for each page, and no page is smaller than `PAGE_BYTES`.
+    unsafe { libc::mincore(start as _, HUGE_PAGE_BYTES, pages.as_mut_ptr()) };
+    pages.iter().filter(|&page| page & 1 == 1).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+
+    use super::*;
+
+    #[test]
+    fn only_whole_huge_pages_of_the_heap_are_considered() {
+        let maps = "00100000-00700000 rw-p 00000000 00:00 0          [heap]\n\
+                    00800000-00c00000 rw-p 00000000 fe:00 17         /data/driftwood.db\n\
+                    00c00000-01000000 ---p 00000000 00:00 0\n\
+                    01001000-01200000 rw-p 00000000 00:00 0\n\
+                    01200000-01400000 rw-p 00000000 00:00 0\n";
+        let starts = maps.lines().filter_map(parse_heap).flat_map(huge_page_starts);
+        assert_eq!(Vec::from_iter(starts), [0x20_0000, 0x40_0000, 0x120_0000]);
+    }
+
+    #[test]
+    fn joining_keeps_the_contents_and_makes_no_untouched_range_resident() {
+        let (mut heap, used) = (vec![0_u8; 32 * HUGE_PAGE_BYTES], 4 * HUGE_PAGE_BYTES);
+        black_box(&mut heap)[..used].fill(7);
+        let addresses = heap.as_ptr_range();
+        let starts = Vec::from_iter(huge_page_starts(addresses.start.addr()..addresses.end.addr()));
+        _ = join_dense_pages();
+        assert!(resident_pages(starts[0]) > 0 && resident_pages(starts[16]) == 0);
+        assert!(black_box(&heap)[..used].iter().all(|&byte| byte == 7));
     }
 }

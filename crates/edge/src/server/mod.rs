@@ -2,6 +2,7 @@
 
 mod edited;
 mod error;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod memory;
 mod process;
 mod repairs;

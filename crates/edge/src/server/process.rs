@@ -27,7 +27,8 @@ pub fn serve(options: &ServeOptions) -> Result<(), ServeError> {
         Err(error) => tracing::warn!(%error, "cannot raise the limit on open files"),
     }
     let server = Server::start(options)?;
-    server.threads.links().spawn(super::memory::give_back_regularly());
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    super::memory::tend(server.service.inbox.ticks().clone())?;
     let stopping = server.service.stopping.clone();
     if options.exit_with_parent {
         let stop = stopping.clone().drop_guard();
