@@ -93,6 +93,8 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [top-rate](top-rate.md): the highest rates, why they do not raise the returns per CPU-second, and shorter tails while a keeper is away
 - [ticks](ticks.md): spending the wait to save CPU, one connection for a return, and what is left of its cost
 - [what-a-connection-costs](what-a-connection-costs.md): the network's thread beside the floor, cold caches, and fewer wake-ups
+- [groups-of-connections](groups-of-connections.md): handshakes that share warm caches, and what is left of a connection's cost
+- [huge-pages](huge-pages.md): the gain that was taken for an allocator's, without its memory
 - [many-machines](many-machines.md): checking a load that a thousand machines play
 - [where-the-time-goes](where-the-time-goes.md): twelve runs on 56 to 176 machines, of which two passed, and why the others did not
 - [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [admission-and-large-jobs](admission-and-large-jobs.md), [a-backlog-that-outran-its-keeper](a-backlog-that-outran-its-keeper.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)

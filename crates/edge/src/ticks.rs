@@ -41,6 +41,8 @@ const FULL_GROUP_CONNECTIONS: u32 = 24;
 /// So many different devices within [`CROWD_TIME`] are a crowd. One that syncs in a loop is none.
 const CROWD_DEVICES: usize = 8;
 const CROWD_TIME: Duration = Duration::from_secs(1);
+/// If a crowd takes more ticks to connect, a group would seldom have two, and is not worth its wait.
+const GROUP_TICKS: u32 = 4;
 
 thread_local! {
     static STAGE: Cell<Stage> = const { Cell::new(Stage::Rested) };
@@ -96,8 +98,14 @@ impl Ticks {
     }
 
     pub fn is_crowded(&self, now: Instant) -> bool {
+        self.crowd_time(now).is_some()
+    }
+
+    /// Over how long the last crowd's devices connected, unless it has ended.
+    fn crowd_time(&self, now: Instant) -> Option<Duration> {
         let devices = lock(&self.devices);
-        devices.len() == CROWD_DEVICES && now < devices[0].1 + CROWD_TIME
+        let (first, last) = (devices.front()?.1, devices.get(CROWD_DEVICES - 1)?.1);
+        (now < first + CROWD_TIME).then(|| last - first)
     }
 
     /// The core has begun a tick.
@@ -107,8 +115,9 @@ impl Ticks {
 
     /// When the connections after `group` should come in. `None` is at once.
     fn next_group_at(&self, group: &Group, now: Instant) -> Option<Instant> {
-        let tick = lock(&self.tick).clone().filter(|it| !it.is_empty() && self.is_crowded(now))?;
+        let tick = lock(&self.tick).clone().filter(|it| !it.is_empty())?;
         let length = tick.end - tick.start;
+        self.crowd_time(now).filter(|&took| took <= GROUP_TICKS * length)?;
         // Later ticks are taken to follow at the same distance. That of `group` itself is too near.
         let earliest = now + LEAD + length / 4;
         let later_ticks = earliest.saturating_duration_since(tick.end).div_duration_f64(length);
@@ -276,6 +285,9 @@ mod tests {
         assert_eq!(next_group_after(422, 1), Some(460));
         ticks.note_tick(start, Duration::ZERO);
         assert_eq!(next_group_after(5, 1), None);
+        ticks.note_tick(start, ms(40));
+        ticks.note_device("after a lull", start + ms(500));
+        assert_eq!(next_group_after(502, 1), None);
     }
 
     #[test]

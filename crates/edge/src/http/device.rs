@@ -3,6 +3,7 @@
 use std::{
     convert::Infallible,
     future,
+    sync::{Arc, Mutex, Weak},
     time::{Duration, Instant},
 };
 
@@ -37,6 +38,21 @@ pub(super) const SYNC_ROUTE: &str = "/v1/device/sync";
 const SERVING_LISTED_MAX: usize = 16;
 const RETIRED_LISTED_MAX: usize = 256;
 const CATCHING_UP_PATIENCE: Duration = Duration::from_millis(50);
+
+/// The last charter's [`Charter::revision`], which takes a step for each edge to work out.
+#[derive(Default)]
+pub(crate) struct Revision(Mutex<(Weak<Charter>, u64)>);
+
+impl Revision {
+    fn of(&self, charter: &Arc<Charter>) -> u64 {
+        let mut known = self.0.lock().expect("nothing panics under this lock");
+        // The weak pointer keeps a later charter from being given the same address.
+        if known.0.as_ptr() != Arc::as_ptr(charter) {
+            *known = (Arc::downgrade(charter), charter.revision());
+        }
+        known.1
+    }
+}
 
 enum Answer {
     Reply(Vec<Bytes>),
@@ -91,7 +107,8 @@ pub(super) async fn sync(
         (HeaderName::from_static("plain-after-tls"), HeaderValue::from_static("1")),
     ];
     let chunks = futures_util::stream::iter(chunks.into_iter().map(Ok::<_, Infallible>));
-    let revision = Some(service.charter.borrow().revision()).filter(|&revision| revision > 0);
+    let revision =
+        Some(service.revision.of(&service.charter.borrow())).filter(|&revision| revision > 0);
     let revision = revision.map(|revision| [("edges-revision", HeaderValue::from(revision))]);
     let packs_at = service.packs_at.clone().map(|url| [("packs-at", url)]);
     Ok((headers, revision, packs_at, Body::from_stream(chunks)).into_response())

@@ -238,11 +238,12 @@ async fn converse(
     service: &Arc<Service>,
 ) -> io::Result<Option<Socket>> {
     let socket = guest.socket(stream, service).pause_before(plain::REQUEST_START);
-    let tls = service.keyring.keys().tls.clone();
+    let keys = service.keyring.keys();
     let mut stream = match &service.public_certificate {
-        Some(public) => within(HANDSHAKE_LIMIT, Box::pin(public.accept(socket, &tls))).await?,
-        None => within(HANDSHAKE_LIMIT, tls.clients.accept(socket)).await?,
+        Some(public) => within(HANDSHAKE_LIMIT, Box::pin(public.accept(socket, &keys.tls))).await?,
+        None => within(HANDSHAKE_LIMIT, keys.tls.clients.accept(socket)).await?,
     };
+    drop(keys);
     stream.get_mut().1.set_buffer_limit(Some(WRITE_BYTES));
     let answered = answer_requests(&mut stream, router, turn, guest, service).await;
     if stream.get_ref().0.is_paused() {

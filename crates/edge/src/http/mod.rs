@@ -58,6 +58,7 @@ use axum::{
 pub(crate) use backup::Snapshots;
 pub(crate) use changes::Streams;
 pub(crate) use cipher::Cipher;
+pub(crate) use device::Revision;
 use driftwood_flow::RelationId;
 use driftwood_protocol::{Caller, Charter, EdgeId, Refusal, Version, device::DeviceError};
 use futures_util::FutureExt;
@@ -106,6 +107,7 @@ pub(crate) struct Service {
     pub build: &'static str,
     /// As it is on the disk. It changes just after the commit that changes it.
     pub charter: watch::Receiver<Arc<Charter>>,
+    pub revision: Revision,
     pub inbox: Inbox,
     pub links: Arc<Links>,
     pub webhooks: Hooks,

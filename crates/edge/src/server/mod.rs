@@ -115,6 +115,7 @@ impl Server {
             cluster: file.id,
             seat,
             charter: charter.clone(),
+            revision: http::Revision::default(),
             inbox,
             links: links.clone(),
             webhooks: webhooks::Hooks::new(&data),
