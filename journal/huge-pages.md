@@ -31,7 +31,8 @@ Every 2 s, in a crowd of devices, a thread reads the process's mappings, asks `m
 
 - `malloc_trim` breaks huge pages up, and each is then copied again. So it runs once before the first joining, and then every minute in place of every 10 s.
 - An edge without a crowd joins nothing, and a thousand quiet ones on a machine cost what they did.
-- The thread takes 0.5% of a busy edge's time. It is not the links' thread, where trimming was, since the kernel may compact memory to find a huge page.
+- At first it asked for each range at each look, which took 0.5 to 1.6% of an edge's time: every call first has all cores drain their lists of pages. Now it asks once for each run of ranges that have become full.
+- The thread is not the links' thread, where trimming was, since the kernel may compact memory to find a huge page.
 - Linux before 6.1 refuses the call, and runs as before.
 
 On slow links, at 55 returns a second, the edge without took 109 MB and the two with 106 and 105.

@@ -10,6 +10,7 @@
 #![allow(unsafe_code, reason = "no library has these calls, and none changes what memory holds")]
 
 use std::{
+    collections::BTreeSet,
     fs, io,
     ops::Range,
     sync::Arc,
@@ -31,44 +32,40 @@ const RESIDENT_PAGES_MIN: usize = PAGES / 8 * 7;
 
 /// Looks after the heap for as long as the process lives.
 pub(super) fn tend(ticks: Arc<Ticks>) -> io::Result<()> {
-    let (mut trimmed_at, mut is_joined) = (Instant::now(), false);
+    let (mut trimmed_at, mut joined) = (Instant::now(), None);
     let tend = move || {
         loop {
             thread::sleep(LOOK_EVERY);
             let is_crowded = ticks.is_crowded(Instant::now());
-            let is_due = match is_joined {
-                true => trimmed_at.elapsed() >= TRIM_JOINED_EVERY,
-                false => trimmed_at.elapsed() >= TRIM_EVERY || is_crowded,
+            let is_due = match joined {
+                Some(_) => trimmed_at.elapsed() >= TRIM_JOINED_EVERY,
+                None => trimmed_at.elapsed() >= TRIM_EVERY || is_crowded,
             };
             if is_due {
                 // SAFETY: it takes no pointer, and any thread may call it at any time.
                 unsafe { libc::malloc_trim(0) };
-                (trimmed_at, is_joined) = (Instant::now(), false);
+                (trimmed_at, joined) = (Instant::now(), None);
             }
             if is_crowded {
-                // A system that has no huge page to spare, or is older than Linux 6.1, only runs slower.
-                _ = join_dense_pages();
-                is_joined = true;
+                joined = Some(join_dense_pages(&joined.unwrap_or_default()));
             }
         }
     };
     thread::Builder::new().name("memory".into()).spawn(tend).map(drop)
 }
 
-fn join_dense_pages() -> io::Result<()> {
-    let maps = fs::read_to_string("/proc/self/maps")?;
+/// Takes and gives the starts of the ranges that have had their turn.
+fn join_dense_pages(joined: &BTreeSet<usize>) -> BTreeSet<usize> {
+    let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
     let starts = maps.lines().filter_map(parse_heap).flat_map(huge_page_starts);
-    for start in starts.filter(|&start| resident_pages(start) >= RESIDENT_PAGES_MIN) {
+    let dense = BTreeSet::from_iter(starts.filter(|&it| resident_pages(it) >= RESIDENT_PAGES_MIN));
+    // Each call interrupts every core, even if it finds nothing to do.
+    for run in Vec::from_iter(&dense - joined).chunk_by(|a, b| a + HUGE_PAGE_BYTES == *b) {
+        // A system that has no huge page to spare, or is older than Linux 6.1, only runs slower.
         // SAFETY: the kernel checks the range, and keeps its contents.
-        if unsafe { libc::madvise(start as _, HUGE_PAGE_BYTES, libc::MADV_COLLAPSE) } != 0 {
-            let error = io::Error::last_os_error();
-            // It may be only this range that is busy.
-            if error.kind() != io::ErrorKind::WouldBlock {
-                return Err(error);
-            }
-        }
+        unsafe { libc::madvise(run[0] as _, run.len() * HUGE_PAGE_BYTES, libc::MADV_COLLAPSE) };
     }
-    Ok(())
+    dense
 }
 
 /// The addresses in a line of `/proc/self/maps`, if they are writable and belong to no file.
@@ -116,8 +113,8 @@ mod tests {
         black_box(&mut heap)[..used].fill(7);
         let addresses = heap.as_ptr_range();
         let starts = Vec::from_iter(huge_page_starts(addresses.start.addr()..addresses.end.addr()));
-        _ = join_dense_pages();
-        assert!(resident_pages(starts[0]) > 0 && resident_pages(starts[16]) == 0);
+        let joined = join_dense_pages(&BTreeSet::new());
+        assert!(joined.contains(&starts[0]) && resident_pages(starts[16]) == 0);
         assert!(black_box(&heap)[..used].iter().all(|&byte| byte == 7));
     }
 }
