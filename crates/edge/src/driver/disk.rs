@@ -4,10 +4,12 @@
 //! always opens on a frozen disk, so it opens on a full one too. Thawing commits the held writes,
 //! after which the same core carries on, with no second rebuild.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use driftwood_protocol::{Start, Storage};
 use driftwood_store::{Held, Store, StoreError, Term, WitnessFlaw};
+
+use super::streak::Streak;
 
 /// The shell's keys lie beyond the protocol's spaces.
 pub(crate) const CLUSTER_KEY: &[u8] = b"\xffcluster";
@@ -17,8 +19,6 @@ const PROBE_KEY: &[u8] = b"\xffprobe";
 const BUSY_COMMITS: u32 = 8;
 /// Among many links, a healing alone brings more than that. What it stores is kept, so the log would write it twice more.
 const BUSY_COMMITS_AMONG_MANY: u32 = 24;
-/// It then stays busy for this long. An edge at rest has everything in its database.
-const BUSY_FOR: Duration = Duration::from_secs(10);
 
 /// What the witness makes of a disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,27 +39,20 @@ pub(crate) struct Disk {
     store: Store,
     /// Only while frozen.
     held: Option<Held>,
-    /// The commits that have written something since `counted_from`.
-    commits: u32,
-    counted_from: Instant,
-    busy_until: Instant,
+    /// Of commits that write something. An edge at rest has everything in its database.
+    commits: Streak,
 }
 
 impl Disk {
     pub fn new(store: Store) -> Self {
-        let now = Instant::now();
-        Self { store, held: None, commits: 0, counted_from: now, busy_until: now }
+        Self { store, held: None, commits: Streak::new(Instant::now()) }
     }
 
-    /// Chooses between the redo log and the database, for the next commit.
-    pub fn begin_turn(&mut self, has_many_links: bool, now: Instant) {
-        if self.commits >= if has_many_links { BUSY_COMMITS_AMONG_MANY } else { BUSY_COMMITS } {
-            self.busy_until = now + BUSY_FOR;
-        }
-        if now - self.counted_from >= Duration::from_secs(1) {
-            (self.commits, self.counted_from) = (0, now);
-        }
-        match now < self.busy_until {
+    /// Chooses between the redo log and the database, for the next commit. Batches are soon erased, so a stream
+    /// of them belongs in the log.
+    pub fn begin_turn(&mut self, has_many_links: bool, streams_batches: bool, now: Instant) {
+        let per_s = if has_many_links { BUSY_COMMITS_AMONG_MANY } else { BUSY_COMMITS };
+        match self.commits.is_on(per_s, now) || streams_batches {
             true => self.store.set_busy(true),
             false => self.checkpoint(),
         }
@@ -108,7 +101,9 @@ impl Disk {
 
     /// While frozen, this only checks that the reads were sound.
     pub fn commit(&mut self, term: Term) -> Result<(), StoreError> {
-        self.commits += u32::from(self.has_written());
+        if self.has_written() {
+            self.commits.count();
+        }
         self.store.commit_for(term)
     }
 

@@ -51,6 +51,7 @@ pub(crate) struct Inbox {
     waits: Budget,
     replies: Replies,
     is_catching_up: Arc<AtomicBool>,
+    is_ticking: Arc<AtomicBool>,
     /// Those that have no answer yet. It refuses none: it only shows when the core is busy.
     open_syncs: Budget,
     intake: Arc<Intake>,
@@ -62,6 +63,7 @@ pub(crate) struct Events {
     pub queue: Receiver<(Event, Option<Share>)>,
     /// As of the core's last turn.
     pub is_catching_up: Arc<AtomicBool>,
+    pub is_ticking: Arc<AtomicBool>,
     pub intake: Arc<Intake>,
     pub ticks: Arc<Ticks>,
 }
@@ -110,12 +112,13 @@ pub(super) type Read = Box<dyn FnMut(&mut Committed) -> bool + Send>;
 impl Inbox {
     pub fn new() -> (Self, Events) {
         let (sender, queue) = queue();
-        let is_catching_up = Arc::<AtomicBool>::default();
+        let [is_catching_up, is_ticking] = <[Arc<AtomicBool>; 2]>::default();
         let intake = Arc::new(Intake::new(Instant::now()));
         let ticks = Arc::<Ticks>::default();
         let events = Events {
             queue,
             is_catching_up: is_catching_up.clone(),
+            is_ticking: is_ticking.clone(),
             intake: intake.clone(),
             ticks: ticks.clone(),
         };
@@ -131,6 +134,7 @@ impl Inbox {
                 waits,
                 replies,
                 is_catching_up,
+                is_ticking,
                 open_syncs,
                 intake,
                 ticks,
@@ -289,11 +293,9 @@ impl Inbox {
     fn route(&self, event: &Event) -> (Lane, Urgency) {
         let now_if = |is_urgent| if is_urgent { Urgency::Now } else { Urgency::CanWait };
         match event {
-            Event::Message(_, _, label, arrived) if label.is_batches => {
-                // What only a device waits for can wait for the tick.
-                let is_ticking = self.ticks.is_crowded(*arrived);
-                let patient = if is_ticking { Priority::ROUND_TRIP } else { Priority::NONE };
-                (Lane::Bulk, now_if(label.priority > patient))
+            Event::Message(_, _, label, _) if label.is_batches => {
+                let awaits_tick = label.is_for_devices() && self.is_ticking.load(Ordering::Relaxed);
+                (Lane::Bulk, now_if(label.priority > Priority::NONE && !awaits_tick))
             }
             Event::Message(_, message, label, _)
                 if label.priority == Priority::NONE && Edge::is_routine(message) =>

@@ -16,6 +16,7 @@ mod queue;
 mod recovery;
 mod replies;
 mod rules;
+mod streak;
 mod tap;
 
 use std::{
@@ -44,6 +45,7 @@ pub(crate) use recovery::Identity;
 use recovery::Outage;
 use replies::Replies;
 use rules::RulesFile;
+use streak::Streak;
 pub(crate) use tap::Tap;
 
 use crate::{
@@ -58,6 +60,8 @@ use crate::{
 
 /// A group is cut off after this much work, so that its first request is not kept waiting.
 const GROUP_LIMIT: Duration = Duration::from_millis(20);
+/// So many commits a second that follow devices' batches are a stream.
+const STREAM_COMMITS: u32 = 8;
 /// About 10 ms of work, so that syncs and writes go on while a large view is indexed.
 const INDEXED_ROWS_PER_TURN: usize = 4096;
 
@@ -85,10 +89,13 @@ struct Shell {
     events: Events,
     backlog: Backlog,
     pace: Pace,
+    /// Of commits that follow devices' batches, from here or from other edges.
+    batches: Streak,
+    has_batches: bool,
     /// How long the next turn waits for answers to the last, because that one's commit was slow.
     linger: Duration,
     waits: WaitMeter,
-    /// The time for which it dozed before this turn.
+    /// The time for which it dozed, or waited for the tick, before this turn.
     doze: Range<Millis>,
     /// The time that the core was given with the last message. Its clock must not go back.
     heard_at: Millis,
@@ -131,6 +138,8 @@ impl Driver {
             events,
             backlog: Backlog::default(),
             pace: Pace::new(Instant::now()),
+            batches: Streak::new(Instant::now()),
+            has_batches: false,
             linger: Duration::ZERO,
             waits: WaitMeter::new(Instant::now()),
             doze: 0..0,
@@ -178,6 +187,9 @@ impl Driver {
             let term = if is_in_doubt { Term::Provisional } else { Term::Lasting };
             let is_alone = self.edge.charter().layout.is_alone(self.shell.identity.seat);
             self.shell.disk.set_alone(is_alone);
+            if std::mem::take(&mut self.shell.has_batches) && self.shell.disk.has_written() {
+                self.shell.batches.count();
+            }
             let commit_began = Instant::now();
             self.shell.note_delays(&sync_arrivals, began..commit_began);
             match self.shell.disk.commit(term) {
@@ -239,10 +251,13 @@ impl Driver {
         let linger = std::mem::take(&mut self.shell.linger);
         std::thread::sleep(linger);
         let rest = self.rest();
-        let mut next = self.shell.events.queue.next(rest);
+        let is_early = self.shell.pace.until_tick(Instant::now()).is_some_and(|it| !it.is_zero());
+        let mut next = if is_early { None } else { self.shell.events.queue.next(rest) };
         let (began, mut count, mut has_more) = (Instant::now(), 0, false);
-        self.shell.disk.begin_turn(self.edge.has_many_links(), began);
-        while let Some((event, share)) = next {
+        let has_many_links = self.edge.has_many_links();
+        let streams_batches = self.shell.batches.is_on(STREAM_COMMITS, began);
+        self.shell.disk.begin_turn(has_many_links, streams_batches, began);
+        while let Some((event, share)) = next.take().or_else(|| self.shell.next_event(began)) {
             if self.handle(event, share).is_break() {
                 return (began, ControlFlow::Break(()));
             }
@@ -252,14 +267,16 @@ impl Driver {
                 (self.shell.pace, has_more) = (Pace::new(began), true);
                 break;
             }
-            next = self.shell.events.queue.next(Duration::ZERO);
         }
-        let Shell { pace, backlog, disk, metrics, events, .. } = &mut self.shell;
-        let is_due = pace.is_due(began, disk.has_written()) || backlog.has_full_group();
+        let is_due = self.shell.is_group_due(began);
+        let Shell { pace, backlog, metrics, events, .. } = &mut self.shell;
         if is_due && (count > 0 || backlog.is_gathering()) {
             backlog.release_group(pace.gathered_until().map(|until| until.min(began)));
             pace.note_turn(began);
-            pace.plan_tick(began, events.ticks.is_crowded(began) && !has_more);
+            let is_ticking = events.ticks.is_crowded(began) || has_many_links && streams_batches;
+            events.is_ticking.store(is_ticking, Ordering::Relaxed);
+            let tick = if has_many_links { pace::TICK_AMONG_MANY } else { pace::TICK };
+            pace.plan_tick(began, (is_ticking && !has_more).then_some(tick));
         }
         metrics.group_events.observe(count.into());
         (began, ControlFlow::Continue(()))
@@ -272,7 +289,9 @@ impl Driver {
         if !self.shell.backlog.is_empty() || self.shell.is_indexing {
             return Duration::ZERO;
         }
+        let until_tick = self.shell.pace.until_tick(Instant::now()).unwrap_or_default();
         self.shell.events.queue.pause(self.shell.pace.pause(Instant::now()));
+        self.shell.doze.end = self.shell.now().min(rested_from + until_tick.as_millis() as Millis);
         if self.shell.backlog.is_gathering() {
             return Duration::ZERO;
         }
@@ -280,7 +299,7 @@ impl Driver {
         let doze_end = self.edge.next_timer().min(rested_from + self.edge.doze_ms(rested_from));
         self.shell.events.queue.doze(until(doze_end));
         let rest = until(self.edge.next_timer()).min(Outage::PROBE_EVERY);
-        self.shell.doze.end = doze_end.clamp(rested_from, self.shell.now());
+        self.shell.doze.end = doze_end.clamp(self.shell.doze.end, self.shell.now());
         rest
     }
 
@@ -294,7 +313,8 @@ impl Driver {
                 let dozed_ms = shell.doze.end.saturating_sub(came_at);
                 shell.heard_at = shell.heard_at.max(now - dozed_ms);
                 self.edge.note_wait(shell.heard_at, waited_ms - dozed_ms);
-                shell.hurry.note_message(from, label.priority);
+                shell.hurry.note_message(from, label);
+                shell.has_batches |= label.is_for_devices();
                 self.edge.handle_message(shell.heard_at, &mut shell.disk, from, message);
             }
             Event::Request(request, replier, arrived) => {
@@ -350,8 +370,9 @@ impl Driver {
         {
             return replier.send(Err(failure.clone()));
         }
-        if !matches!(request, Request::Sync(..)) {
-            shell.hurry.note_servers_request();
+        match &request {
+            Request::Sync(_, sync) => shell.has_batches |= !sync.uploads.is_empty(),
+            _ => shell.hurry.note_servers_request(),
         }
         let id = shell.next_request;
         shell.next_request.0 += 1;
@@ -376,6 +397,19 @@ impl Driver {
 }
 
 impl Shell {
+    /// Whether the turn that `began` takes the syncs that have gathered.
+    fn is_group_due(&self, began: Instant) -> bool {
+        self.pace.is_due(began, self.disk.has_written()) || self.backlog.has_full_group()
+    }
+
+    /// Between two ticks, other edges' batches wait as syncs do.
+    fn next_event(&self, began: Instant) -> Option<(Event, Option<Share>)> {
+        match self.pace.until_tick(began).is_some() && !self.is_group_due(began) {
+            true => self.events.queue.next_hurried(),
+            false => self.events.queue.next(Duration::ZERO),
+        }
+    }
+
     fn tell_date(&self, edge: &mut Edge) {
         let now = SystemTime::now();
         let since_1970 = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
@@ -408,7 +442,7 @@ impl Shell {
                 Output::Pack { id, bytes } => self.packs.keep(id, &bytes),
                 Output::Send { to, message, is_batches, is_awaited } => {
                     let own = if is_awaited { Priority::ROUND_TRIP } else { Priority::NONE };
-                    let label = Label { is_batches, priority: self.hurry.priority_to(to).max(own) };
+                    let label = Label { is_batches, priority: self.hurry.priority_to(to, is_batches).max(own) };
                     letters.extend(self.outbox.address(to, message, label));
                 }
                 Output::Reply { id, response } => {

@@ -5,21 +5,28 @@
 //! once: its copy starts a turn at one mate, and so does the answer here. A server that writes in
 //! a loop cannot wait, so its request starts a turn at once, here and at the edges that it waits for.
 //!
-//! In a crowd of devices, groups and their copies wait for the next [tick](crate::ticks) instead.
+//! In a crowd of devices, groups and their copies wait for the next [tick](crate::ticks) instead. A turn
+//! that a server starts in between leaves them, unless it must commit and can take the tick's place.
 //!
-//! Invariant: pacing delays an event by at most [`GAP`], or a [`TICK`], and a lone one not at
+//! Invariant: pacing delays an event by at most [`GAP`], or a tick, and a lone one not at
 //! all. Only a disk that is very slow makes a turn [`linger`] besides.
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     time::{Duration, Instant},
 };
 
 use driftwood_protocol::EdgeId;
 
+use crate::links::Label;
+
 const GAP: Duration = Duration::from_millis(20);
 /// A return takes one and a half, and a roamer's one more (`journal/ticks.md`).
-const TICK: Duration = Duration::from_millis(40);
+pub(super) const TICK: Duration = Duration::from_millis(40);
+/// Among many links an edge has few returns in a tick, and they wait for distant edges anyway. A roamer's
+/// four ticks and two round trips must stay under the 450 ms after which another keeper is asked.
+pub(super) const TICK_AMONG_MANY: Duration = Duration::from_millis(64);
 /// So many gain little by waiting for more.
 pub(super) const FULL_GROUP_SYNCS: usize = 32;
 /// How many turns may follow one another at once, after a quiet time.
@@ -39,12 +46,13 @@ pub(super) fn linger(commit: Duration) -> Duration {
 pub(super) struct Pace {
     /// When the bucket will be full again.
     rested_at: Instant,
-    next_tick: Option<Instant>,
+    /// From the last tick to the next.
+    tick: Option<Range<Instant>>,
 }
 
 impl Pace {
     pub fn new(now: Instant) -> Self {
-        Self { rested_at: now, next_tick: None }
+        Self { rested_at: now, tick: None }
     }
 
     /// Counts a turn. One that could not wait runs up no debt.
@@ -52,30 +60,31 @@ impl Pace {
         self.rested_at = (self.rested_at.max(began) + GAP).min(began + BURST * GAP);
     }
 
-    /// Follows a counted turn.
-    pub fn plan_tick(&mut self, began: Instant, is_crowded: bool) {
-        self.next_tick = is_crowded.then_some(began + TICK);
+    /// Follows a counted turn. Without a `length` there are no ticks.
+    pub fn plan_tick(&mut self, began: Instant, length: Option<Duration>) {
+        self.tick = length.map(|length| began..began + length);
     }
 
     /// A sync that came before this has waited for the tick, and not for a processor.
     pub fn gathered_until(&self) -> Option<Instant> {
-        self.next_tick.map(|due| due - GAP)
+        self.tick.as_ref().map(|tick| tick.end - GAP)
+    }
+
+    /// How long it is until the next tick, if there are ticks.
+    pub fn until_tick(&self, now: Instant) -> Option<Duration> {
+        self.tick.as_ref().map(|tick| tick.end.saturating_duration_since(now))
     }
 
     /// Whether a group may go in a turn that has begun. It goes early if the turn `has_to_commit` anyway.
     pub fn is_due(&self, now: Instant, has_to_commit: bool) -> bool {
-        match self.next_tick {
-            Some(due) => due <= now,
-            None => self.pause(now) <= if has_to_commit { GAP / 2 } else { Duration::ZERO },
-        }
+        let gap = self.tick.as_ref().map_or(GAP, |tick| tick.end - tick.start);
+        self.pause(now) <= if has_to_commit { gap / 2 } else { Duration::ZERO }
     }
 
     /// How long to gather events before the next turn.
     pub fn pause(&self, now: Instant) -> Duration {
-        match self.next_tick {
-            Some(due) => due.saturating_duration_since(now),
-            None => self.rested_at.saturating_duration_since(now).saturating_sub((BURST - 1) * GAP),
-        }
+        let rest = self.rested_at.saturating_duration_since(now);
+        self.until_tick(now).unwrap_or(rest.saturating_sub((BURST - 1) * GAP))
     }
 }
 
@@ -96,7 +105,13 @@ impl Priority {
 #[derive(Default)]
 pub(super) struct Hurry {
     to_all: Priority,
-    to_each: BTreeMap<EdgeId, Priority>,
+    to_each: BTreeMap<EdgeId, Answers>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Answers {
+    any: Priority,
+    about_batches: Priority,
 }
 
 impl Hurry {
@@ -104,13 +119,23 @@ impl Hurry {
         self.to_all = Priority::FULL;
     }
 
-    pub fn note_message(&mut self, from: EdgeId, priority: Priority) {
-        let answer = self.to_each.entry(from).or_default();
-        *answer = Priority(priority.0.saturating_sub(1)).max(*answer);
+    /// A device's batch hurries only answers about batches. Gossip that went with those would cost its receiver a turn.
+    pub fn note_message(&mut self, from: EdgeId, label: Label) {
+        let answers = self.to_each.entry(from).or_default();
+        let answer = if label.is_for_devices() { &mut answers.about_batches } else { &mut answers.any };
+        *answer = Priority(label.priority.0.saturating_sub(1)).max(*answer);
     }
 
-    pub fn priority_to(&self, edge: EdgeId) -> Priority {
-        self.to_each.get(&edge).copied().unwrap_or_default().max(self.to_all)
+    pub fn priority_to(&self, edge: EdgeId, is_batches: bool) -> Priority {
+        let Answers { any, about_batches } = self.to_each.get(&edge).copied().unwrap_or_default();
+        any.max(self.to_all).max(if is_batches { about_batches } else { Priority::NONE })
+    }
+}
+
+impl Label {
+    /// Whether it is of a message about batches that no server waits for.
+    pub(super) fn is_for_devices(self) -> bool {
+        self.is_batches && self.priority <= Priority::ROUND_TRIP
     }
 }
 
@@ -140,25 +165,35 @@ mod tests {
     }
 
     #[test]
-    fn in_a_crowd_a_group_waits_for_the_tick_even_if_a_turn_must_commit_sooner() {
+    fn in_a_crowd_a_group_waits_for_the_tick_or_for_a_commit_in_its_second_half() {
         let now = Instant::now();
         let mut pace = Pace::new(now);
-        pace.plan_tick(now, true);
+        pace.plan_tick(now, Some(TICK));
         assert_eq!(pace.pause(now), TICK);
-        assert!(!pace.is_due(now + TICK * 7 / 8, true) && pace.is_due(now + TICK, false));
-        pace.plan_tick(now + TICK, false);
+        assert!(!pace.is_due(now + TICK * 3 / 8, true) && pace.is_due(now + TICK / 2, true));
+        assert!(!pace.is_due(now + TICK * 7 / 8, false) && pace.is_due(now + TICK, false));
+        pace.plan_tick(now + TICK, None);
         assert_eq!(pace.pause(now + TICK), Duration::ZERO);
     }
 
     #[test]
     fn priority_passes_only_to_the_answer_and_runs_out() {
-        let mut priority = Priority::FULL;
-        for _ in 0..Priority::FULL.0 {
-            let mut hurry = Hurry::default();
-            hurry.note_message(EdgeId(1), priority);
-            assert_eq!(hurry.priority_to(EdgeId(2)), Priority::NONE);
-            priority = hurry.priority_to(EdgeId(1));
+        for is_batches in [false, true] {
+            let mut priority = Priority::FULL;
+            for left in (0..Priority::FULL.0).rev() {
+                let mut hurry = Hurry::default();
+                hurry.note_message(EdgeId(1), Label { is_batches, priority });
+                assert_eq!(hurry.priority_to(EdgeId(2), is_batches), Priority::NONE);
+                priority = hurry.priority_to(EdgeId(1), is_batches);
+                assert_eq!(priority, Priority(left));
+            }
         }
-        assert_eq!(priority, Priority::NONE);
+    }
+
+    #[test]
+    fn a_devices_batch_hurries_no_gossip() {
+        let mut hurry = Hurry::default();
+        hurry.note_message(EdgeId(1), Label { is_batches: true, priority: Priority::ROUND_TRIP });
+        assert_eq!(hurry.priority_to(EdgeId(1), false), Priority::NONE);
     }
 }

@@ -45,6 +45,8 @@ struct State<T> {
     next_lane: usize,
     /// An event that cannot wait has come since the last pause, and since the lanes were last empty.
     is_urgent: bool,
+    /// Such an event is in the bulk lane, or has been since that was last empty.
+    is_bulk_urgent: bool,
     /// The least that wakes the receiver, while it sleeps.
     woken_by: Option<Urgency>,
     /// The most urgent of the events that have come since the lanes were last empty.
@@ -55,8 +57,8 @@ struct State<T> {
 pub(super) fn queue<T>() -> (Sender<T>, Receiver<T>) {
     let lanes = Default::default();
     let (woken_by, waiting) = (None, None);
-    let state =
-        State { lanes, next_lane: 0, is_urgent: false, woken_by, waiting, is_closed: false };
+    let (is_urgent, is_bulk_urgent, is_closed) = (false, false, false);
+    let state = State { lanes, next_lane: 0, is_urgent, is_bulk_urgent, woken_by, waiting, is_closed };
     let shared = Arc::new(Shared { state: Mutex::new(state), changed: Condvar::new() });
     (Sender(shared.clone()), Receiver(shared))
 }
@@ -69,6 +71,7 @@ impl<T> Sender<T> {
         }
         state.lanes[lane as usize].push_back(event);
         state.is_urgent |= urgency == Urgency::Now;
+        state.is_bulk_urgent |= urgency == Urgency::Now && matches!(lane, Lane::Bulk);
         state.waiting = state.waiting.max(Some(urgency));
         let wakes = state.woken_by.take_if(|least| *least <= urgency).is_some();
         drop(state);
@@ -91,16 +94,15 @@ impl<T> Receiver<T> {
 
     /// The next event, if one comes within `wait`.
     pub fn next(&self, wait: Duration) -> Option<T> {
-        let mut state = self.sleep(wait, Urgency::Routine, |it| it.waiting.is_some());
-        let mut take = || {
-            let lane = state.next_lane;
-            state.next_lane = 1 - lane;
-            state.lanes[lane].pop_front()
-        };
-        let event = take().or_else(take);
-        if state.lanes.iter().all(VecDeque::is_empty) {
-            (state.waiting, state.is_urgent) = (None, false);
-        }
+        self.sleep(wait, Urgency::Routine, |it| it.waiting.is_some()).take(true)
+    }
+
+    /// The next event that is here, but none of the bulk lane unless that has one which cannot wait.
+    pub fn next_hurried(&self) -> Option<T> {
+        let mut state = self.0.lock();
+        let takes_bulk = state.is_bulk_urgent;
+        let event = state.take(takes_bulk);
+        state.is_urgent &= event.is_some();
         event
     }
 
@@ -120,6 +122,22 @@ impl<T> Receiver<T> {
             state.woken_by = None;
         }
         state
+    }
+}
+
+impl<T> State<T> {
+    fn take(&mut self, takes_bulk: bool) -> Option<T> {
+        let mut take = || {
+            let lane = self.next_lane;
+            self.next_lane = 1 - lane;
+            self.lanes[lane].pop_front_if(|_| takes_bulk || lane != Lane::Bulk as usize)
+        };
+        let event = take().or_else(take);
+        self.is_bulk_urgent &= !self.lanes[Lane::Bulk as usize].is_empty();
+        if self.lanes.iter().all(VecDeque::is_empty) {
+            (self.waiting, self.is_urgent) = (None, false);
+        }
+        event
     }
 }
 
@@ -155,6 +173,20 @@ mod tests {
         (10..12).for_each(|event| sender.send(event, Lane::Other, Urgency::CanWait));
         let order = Vec::from_iter(from_fn(|| receiver.next(Duration::ZERO)));
         assert_eq!(order, [0, 10, 1, 11, 2, 3]);
+    }
+
+    #[test]
+    fn a_hurried_turn_takes_the_bulk_lane_only_for_an_event_there_that_cannot_wait() {
+        let (sender, receiver) = queue();
+        let hurried = || Vec::from_iter(from_fn(|| receiver.next_hurried()));
+        sender.send(1, Lane::Bulk, Urgency::CanWait);
+        sender.send(2, Lane::Other, Urgency::Now);
+        assert_eq!(hurried(), [2]);
+        sender.send(3, Lane::Bulk, Urgency::Now);
+        assert_eq!(hurried(), [1, 3]);
+        sender.send(4, Lane::Bulk, Urgency::CanWait);
+        assert!(hurried().is_empty());
+        assert_eq!(receiver.next(FOR_EVER), Some(4));
     }
 
     #[test]

@@ -328,7 +328,7 @@ impl Ledgers {
         let is_first = from.is_none_or(|from| !mates.contains(&from));
         // One answer makes it safe, so the other mate may store it with whatever it stores next.
         if let Some(&mate) = mates.iter().rfind(|&&it| is_first && io.links.is_fresh(it, io.now)) {
-            io.links.press(mate);
+            io.links.press_for_batches(mate);
         }
         for &mate in mates {
             let offer = is_first.then(|| self.offer_to(mate, batch.clone()));

@@ -74,6 +74,8 @@ pub(super) struct Links {
     outputs: Vec<Output>,
     /// The peers whose answers to this turn are waited for.
     pressed: BTreeSet<EdgeId>,
+    /// The same of their answers about batches alone.
+    pressed_for_batches: BTreeSet<EdgeId>,
     /// Messages with totals in them, that have been sent since the last `release`.
     counted: Vec<(EdgeId, Message)>,
     withheld: Vec<Withheld>,
@@ -144,6 +146,7 @@ impl Links {
             parcels: Parcels::new(piece_bytes),
             outputs: Vec::new(),
             pressed: BTreeSet::new(),
+            pressed_for_batches: BTreeSet::new(),
             counted: Vec::new(),
             withheld: Vec::new(),
         }
@@ -401,6 +404,11 @@ impl Links {
         self.pressed.insert(edge);
     }
 
+    /// The same of what it is sent about batches. Gossip that was hurried too would cost it a turn between ticks.
+    pub fn press_for_batches(&mut self, edge: EdgeId) {
+        self.pressed_for_batches.insert(edge);
+    }
+
     pub fn send(&mut self, to: EdgeId, message: Message, now: Millis) {
         self.send_resting(to, message, None, now);
     }
@@ -426,7 +434,7 @@ impl Links {
             _ => (message.topic(), self.piece_bytes),
         };
         let is_batches = message.is_batches() || resting.iter().any(|it| !it.enclosed.is_empty());
-        let is_awaited = message.is_awaited() || self.pressed.contains(&to);
+        let is_awaited = message.is_awaited() || self.pressed.contains(&to) || is_batches && self.pressed_for_batches.contains(&to);
         let window = &mut self.peers.entry(to).or_default().window;
         let places = window.places();
         let (run, era, features) = (self.run, self.era, wire::features());
@@ -605,6 +613,7 @@ impl Links {
             }
         }
         self.pressed.clear();
+        self.pressed_for_batches.clear();
         std::mem::take(&mut self.outputs)
     }
 }
