@@ -442,7 +442,10 @@ impl Shell {
                 Output::Pack { id, bytes } => self.packs.keep(id, &bytes),
                 Output::Send { to, message, is_batches, is_awaited } => {
                     let own = if is_awaited { Priority::ROUND_TRIP } else { Priority::NONE };
-                    let label = Label { is_batches, priority: self.hurry.priority_to(to, is_batches).max(own) };
+                    let label = Label {
+                        is_batches,
+                        priority: self.hurry.priority_to(to, is_batches).max(own),
+                    };
                     letters.extend(self.outbox.address(to, message, label));
                 }
                 Output::Reply { id, response } => {

@@ -122,7 +122,8 @@ impl Hurry {
     /// A device's batch hurries only answers about batches. Gossip that went with those would cost its receiver a turn.
     pub fn note_message(&mut self, from: EdgeId, label: Label) {
         let answers = self.to_each.entry(from).or_default();
-        let answer = if label.is_for_devices() { &mut answers.about_batches } else { &mut answers.any };
+        let answer =
+            if label.is_for_devices() { &mut answers.about_batches } else { &mut answers.any };
         *answer = Priority(label.priority.0.saturating_sub(1)).max(*answer);
     }
 

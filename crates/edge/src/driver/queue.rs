@@ -58,7 +58,8 @@ pub(super) fn queue<T>() -> (Sender<T>, Receiver<T>) {
     let lanes = Default::default();
     let (woken_by, waiting) = (None, None);
     let (is_urgent, is_bulk_urgent, is_closed) = (false, false, false);
-    let state = State { lanes, next_lane: 0, is_urgent, is_bulk_urgent, woken_by, waiting, is_closed };
+    let state =
+        State { lanes, next_lane: 0, is_urgent, is_bulk_urgent, woken_by, waiting, is_closed };
     let shared = Arc::new(Shared { state: Mutex::new(state), changed: Condvar::new() });
     (Sender(shared.clone()), Receiver(shared))
 }

@@ -684,6 +684,7 @@ pub(super) fn answer(
     if answer.next_carried.is_none() {
         let State { ledgers, tree, .. } = state;
         ledgers.show_all(tree);
+        tree.merge_kept();
         answer.totals = tree.differences(&ask.totals);
         answer.bounds = Bounds::beyond_tree(ledgers, tree);
         answer.ledgers = ledgers.answer(from, &ask.ledgers, tree, io);

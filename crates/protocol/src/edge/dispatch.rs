@@ -308,7 +308,7 @@ impl Edge {
                 self.clients.reflected.note(batch);
             }
             Message::KeepTotals(batch, node, totals) => {
-                tree.hear(&[(node, totals)], io.disk);
+                ledgers.hear_totals_of(batch, (node, totals), tree, io);
                 io.send(from, Message::TotalsKept(batch));
             }
             Message::KeepBounds(batch, bounds) => {

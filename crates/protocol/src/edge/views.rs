@@ -105,6 +105,9 @@ impl Views {
         // An edit can set an alarm that some device's unshown batch has passed already.
         let new_alarms = edits.safe.replica_mut().take_new_alarms();
         let shows_all = shows_lone || self.show_at <= now || new_alarms.is_none();
+        if shows_all || !self.wanted.is_empty() || new_alarms.iter().any(|it| !it.is_empty()) {
+            tree.merge_kept();
+        }
         let slot = |(tally, key)| tree.cells.find(&Cell { tally, lane: Lane::Up, key });
         let alarmed = Vec::from_iter(new_alarms.into_iter().flatten().filter_map(slot));
         if shows_lone {

@@ -18,6 +18,7 @@ use crate::{
 
 pub(super) struct Delivery {
     pub id: BatchId,
+    reflection: Reflection,
     forked: bool,
     /// Whether its ledger was sealed when it came.
     was_sealed: bool,
@@ -113,6 +114,7 @@ impl Delivery {
         let (answer, further, is_confirmed) = Default::default();
         Self {
             id,
+            reflection,
             forked,
             was_sealed,
             under_seal,
@@ -134,6 +136,12 @@ impl Delivery {
         self.is_confirmed = would_recover(Written::Batch(self.id), state, io.links);
         if let Some((_, node, entries)) = answers.totals.iter().find(|it| it.0 == self.id) {
             let (node, entries) = (*node, entries.clone());
+            match self.reflection {
+                Reflection::Published => {
+                    state.tree.merge_beyond_headroom(node, &entries, state.edits.safe.replica())
+                }
+                Reflection::Counts | Reflection::SafeCounts => state.tree.merge_kept(),
+            }
             self.totals.get_or_insert(KeepersTotals { node, entries, send_at: io.now, tries: 0 });
         }
         if let Some(totals) = self.totals.as_mut().filter(|_| !self.is_confirmed) {

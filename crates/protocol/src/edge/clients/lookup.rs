@@ -218,14 +218,15 @@ impl LookupMessage {
 /// which only makes it look up more.
 fn reaching_alarms(sums: &[Update], publisher: Option<&Publisher>) -> CellList {
     let mut cells = CellList::default();
-    for Update { cell, amount, .. } in sums {
-        let is_quiet = match (publisher, &*cell.key) {
-            (Some(it), &[Value::Int(key)]) => !it.replica().may_change(cell.tally)(key, *amount),
-            _ => false,
-        };
-        if !is_quiet {
-            cells.push(cell);
-        }
-    }
+    let urgent = sums.iter().filter(|sum| publisher.is_none_or(|it| may_reach_alarm(sum, it)));
+    urgent.for_each(|sum| cells.push(&sum.cell));
     cells
+}
+
+/// A quick test, which most keys fail. A sum that fails it changes no view.
+pub(super) fn may_reach_alarm(Update { cell, amount }: &Update, publisher: &Publisher) -> bool {
+    match *cell.key {
+        [Value::Int(key)] => publisher.replica().may_change(cell.tally)(key, *amount),
+        _ => true,
+    }
 }

@@ -14,7 +14,7 @@ use super::{
     check::OpenCheck,
     debts::{Account, AccountId, Debts},
     delivery::{Delivery, Reflection, Visibility},
-    lookup::Lookup,
+    lookup::{Lookup, may_reach_alarm},
     pace::{Pace, Price, excess_ms},
     tied,
 };
@@ -123,7 +123,6 @@ impl OpenSync {
         let is_sole =
             batches.len() == 1 && !batches[0].0.is_note() && !request.downloads.is_empty();
         let is_sole = is_sole && request.unreflected.is_empty();
-        let reflection = if is_sole { Reflection::Published } else { Reflection::SafeCounts };
         // No later release announces those packs.
         let is_of_first_release = request.sdk.features.has(Feature::PacksV1);
         if !request.sdk.features.has(Feature::NarrowTalliesV1) {
@@ -137,6 +136,9 @@ impl OpenSync {
         if !is_published {
             state.views.refresh();
         }
+        // A relation has alarms only once it is published.
+        let has_headroom = is_sole && is_published;
+        let reflection = if has_headroom { Reflection::Published } else { Reflection::SafeCounts };
         let (unreflected, uploads) = (&request.unreflected, batches.iter().map(|it| &it.1));
         let publisher = is_published.then_some(&state.edits.safe);
         let lookups =
@@ -412,7 +414,8 @@ impl OpenSync {
         let unshown =
             self.deliveries.iter().filter(|it| it.visibility(ledgers) < Visibility::Shown);
         let writers = unshown.map(|it| (it.id.ledger, it.id.writer)).collect();
-        let Some(sums) = ledgers.held_sums(&writers, io.disk) else { return true };
+        let Some(mut sums) = ledgers.held_sums(&writers, io.disk) else { return true };
+        sums.retain(|it| may_reach_alarm(it, &edits.safe));
         // The device's own number is exact for a key that nobody else has written.
         let is_exact = |cell: &Cell| {
             least == Some(Visibility::Withheld)

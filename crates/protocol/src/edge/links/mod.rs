@@ -434,7 +434,9 @@ impl Links {
             _ => (message.topic(), self.piece_bytes),
         };
         let is_batches = message.is_batches() || resting.iter().any(|it| !it.enclosed.is_empty());
-        let is_awaited = message.is_awaited() || self.pressed.contains(&to) || is_batches && self.pressed_for_batches.contains(&to);
+        let is_awaited = message.is_awaited()
+            || self.pressed.contains(&to)
+            || is_batches && self.pressed_for_batches.contains(&to);
         let window = &mut self.peers.entry(to).or_default().window;
         let places = window.places();
         let (run, era, features) = (self.run, self.era, wire::features());

@@ -170,6 +170,14 @@ impl Cells {
         kinds.map(|kind| kind.combine()).any(|it| it == Combine::Max)
     }
 
+    /// Whether the cells of `tally` add up.
+    pub fn is_sum(&self, tally: RelationId) -> bool {
+        self.app
+            .get(tally)
+            .and_then(|it| it.tally_kind())
+            .is_some_and(|it| it.combine() == Combine::Sum)
+    }
+
     /// Whether the updates to any tally go to the spool.
     pub fn has_exports(&self) -> bool {
         self.has_exports

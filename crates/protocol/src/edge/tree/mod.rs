@@ -20,6 +20,7 @@ mod overlay;
 mod reports;
 mod rice;
 mod rises;
+mod roamers;
 mod saving;
 mod shape;
 mod streams;
@@ -68,6 +69,8 @@ pub(super) struct Tree {
     closed_sum: u128,
     /// What has been reported and not yet merged, by place.
     waiting: Vec<(usize, Entries)>,
+    /// The same of [roamers'](roamers) totals, which are on disk already.
+    kept: Vec<(usize, Entries)>,
     /// The slots at which merging has raised a node, since the floor was last met.
     touched: SlotSet,
     /// The slots at which the root or the overlay has risen since the views last emptied this.
@@ -101,6 +104,7 @@ impl Tree {
             sum: 0,
             closed_sum: 0,
             waiting: Vec::new(),
+            kept: Vec::new(),
             touched: SlotSet::default(),
             risen: SlotSet::default(),
             saving: Saving::new(me, tuning),
@@ -178,6 +182,7 @@ impl Tree {
 
     /// Merges what waits.
     pub fn settle(&mut self, disk: &mut dyn Storage) {
+        self.merge_kept();
         let mut waiting = std::mem::take(&mut self.waiting);
         // Children of one parent follow each other, and find its sums in the cache.
         waiting.sort_by_key(|&(place, _)| place);

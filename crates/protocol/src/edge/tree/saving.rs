@@ -1,7 +1,7 @@
 //! The tree on disk: a record for each node, and a log of what has raised the siblings since.
 //! The log also has flooded [levels](super::levels).
 //!
-//! Invariant: the disk gives each sibling as it is in memory, at every commit. Their sum would keep
+//! Invariant: the disk gives each sibling as it is in memory, with what is [kept](super::roamers), at every commit. Their sum would keep
 //! reads from going backward too. But if it outlived a ledger, no sibling would ever
 //! come to it again, and it would hide later counts. What the edge's own ledgers count is in their books.
 //!
@@ -81,6 +81,7 @@ impl Tree {
 
     /// Stores the siblings that have risen, in place of the log.
     pub(super) fn empty_log(&mut self, disk: &mut dyn Storage) {
+        self.merge_kept();
         let is_due = |&place: &usize| self.nodes[place].is_unsaved && !self.nodes[place].is_own;
         let places = Vec::from_iter((0..self.nodes.len()).filter(is_due));
         self.checkpoint(places, disk);
@@ -162,6 +163,7 @@ impl Tree {
 
     /// Stores every node, in place of all that was stored.
     pub fn save(&mut self, disk: &mut dyn Storage) {
+        self.merge_kept();
         disk.delete_prefix(&Space::Tree.key(&[]));
         self.checkpoint(Vec::from_iter(0..self.nodes.len()), disk);
     }

@@ -157,15 +157,17 @@ impl Ledgers {
                 let totals = is_answered.then(|| {
                     let under_seal = self.runs_under_seal(batch.id, &updates, &mut tree.cells);
                     in_doubt = self.runs_in_doubt(batch.id, &under_seal);
-                    let slots = self.reflect(batch.id, &updates, tree);
-                    let values = tree.totals_for(from, batch.id.ledger, &slots);
-                    Entries::listed(updates.cells(), &values)
+                    self.totals_reflecting((batch, &updates), from, tree)
                 });
                 (batch.id, forked, totals)
             }
         };
         self.note_holder(from, id, io);
         self.note_copy(id, tree, io.disk);
+        if let Offered::Admitted(_) = offer {
+            self.receipts.owe_answer(from, id);
+            return None;
+        }
         Some(Holding { in_doubt, totals, ..self.holding(from, id, forked, tree, io) })
     }
 
@@ -253,7 +255,7 @@ impl Ledgers {
                 self.answers.in_doubt.push((id, holding.in_doubt.clone()));
             }
             if let Some((node, totals)) = holding.totals_at(self.me, &tree.shape) {
-                tree.hear(&[(node, totals.clone())], io.disk);
+                self.hear_totals_of(id, (node, totals.clone()), tree, io);
                 self.answers.totals.push((id, node, totals.clone()));
             }
             if !self.keeps(id.ledger) {

@@ -5,6 +5,7 @@ pub(super) mod carried;
 pub(super) mod copying;
 pub(super) mod draining;
 pub(super) mod exchange;
+mod inquiries;
 pub(super) mod merging;
 pub(super) mod overlaid;
 mod paging;

@@ -29,8 +29,17 @@ pub(in crate::edge::ledger) struct Receipts {
 
 struct Due {
     id: BatchId,
+    reason: Reason,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reason {
+    /// The mate has just sent the batch. The answer goes in the same message as the receipts.
+    Asked,
     /// This turn sends the mate the batch itself, which shows who holds it.
-    is_offered: bool,
+    Offered,
+    /// A third keeper has sent it to both.
+    Shared,
 }
 
 impl Receipts {
@@ -43,7 +52,12 @@ impl Receipts {
     }
 
     pub fn owe(&mut self, mate: EdgeId, id: BatchId, is_offered: bool) {
-        self.due.entry(mate).or_default().push(Due { id, is_offered });
+        let reason = if is_offered { Reason::Offered } else { Reason::Shared };
+        self.due.entry(mate).or_default().push(Due { id, reason });
+    }
+
+    pub fn owe_answer(&mut self, mate: EdgeId, id: BatchId) {
+        self.due.entry(mate).or_default().push(Due { id, reason: Reason::Asked });
     }
 }
 
@@ -52,14 +66,16 @@ impl Ledgers {
     pub(super) fn make_receipts(&mut self, tree: &Tree, io: &mut Io) -> Vec<(EdgeId, Message)> {
         let mut messages = Vec::new();
         for (mate, due) in std::mem::take(&mut self.receipts.due) {
-            // On a link that works one way, the mate would take receipts for a sign that it is heard.
             let session = self.receipts.sessions.get(&mate).copied();
-            let session = session.filter(|_| io.links.is_fresh(mate, io.now));
+            // On a link that works one way, the mate would take receipts for a sign that it is heard.
+            let takes_receipts = session.is_some() && io.links.is_fresh(mate, io.now);
             let mut holdings = Vec::with_capacity(due.len());
-            for Due { id, is_offered } in due {
-                match session.map(|_| self.holding(mate, id, false, tree, io)) {
-                    Some(holding) if holding.is_evidence => holdings.push(holding),
-                    _ if is_offered => {}
+            for Due { id, reason } in due {
+                let is_asked = reason == Reason::Asked;
+                match (is_asked || takes_receipts).then(|| self.holding(mate, id, false, tree, io))
+                {
+                    Some(holding) if is_asked || holding.is_evidence => holdings.push(holding),
+                    _ if reason == Reason::Offered => {}
                     _ => self.offers.entry(mate).or_default().push(Offered::Held(id)),
                 }
             }
