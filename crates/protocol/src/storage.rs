@@ -21,7 +21,7 @@ pub trait Storage {
     /// Sets the value under `key`.
     fn put(&mut self, key: &[u8], value: &[u8]);
 
-    /// The same, for a long value that the caller has no more use for. A store may save a copy.
+    /// The same, for a batch, which is as a rule deleted within seconds. A store may save a copy.
     fn put_owned(&mut self, key: &[u8], value: Vec<u8>) {
         self.put(key, &value);
     }

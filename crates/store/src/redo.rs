@@ -27,6 +27,8 @@ const FILE_BYTES_MAX: usize = 24 << 20;
 const SPARE_BYTES: usize = 1 << 20;
 /// The file grows by this many zeros at a time, since a sync is cheap only if it allocates nothing.
 const GROWTH_BYTES: usize = 256 << 10;
+/// The room for the next record is given back if one has needed more than this.
+const RECORD_ROOM_BYTES: usize = 1 << 20;
 /// The last bytes of the file, and of each earlier length of it until records take their place.
 const END_MARK: &[u8] = b"end of redo log";
 /// A record has this in front of its body: a checksum of the body, and the body's length.
@@ -130,6 +132,9 @@ impl RedoLog {
             // No start would find the records. The database takes them all over, and a new file begins.
             self.file_bytes = 0;
             return Ok(false);
+        }
+        if record.capacity() > RECORD_ROOM_BYTES {
+            record = Vec::new();
         }
         (self.base, self.end, self.record) = (Some(base), end, record);
         Ok(true)

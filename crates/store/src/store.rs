@@ -30,7 +30,9 @@ use crate::{Held, InPlace, Seat, StoreError, boot, folder, log};
 
 /// A transaction that writes more than this goes straight to the database.
 const BUFFERED_BYTES_MAX: usize = 2 << 20;
-/// So does one that deletes so many of the database's keys at once.
+/// Batches may come on top of that, as when a backlog arrives. Most never need to reach the database.
+const BUFFERED_BATCH_BYTES_MAX: usize = 8 << 20;
+/// A transaction also goes there if it deletes so many of the database's keys at once.
 const PREFIX_KEYS_MAX: usize = 1000;
 
 /// [`Storage`] in a folder.
@@ -103,6 +105,7 @@ struct Transaction {
     /// Its writes, until they are spilled.
     buffered: Held,
     buffered_bytes: usize,
+    batch_bytes: usize,
     /// The database's open transaction has the logged writes, and all of this one's.
     is_spilled: bool,
     /// The first failure. Nothing more is read or written after it.
@@ -495,7 +498,8 @@ impl Store {
         self.is_busy
             && self.version == STORAGE_VERSION
             && !self.transaction.is_spilled
-            && self.transaction.buffered_bytes <= BUFFERED_BYTES_MAX
+            && self.transaction.buffered_bytes
+                <= BUFFERED_BYTES_MAX + self.transaction.batch_bytes.min(BUFFERED_BATCH_BYTES_MAX)
     }
 
     fn buffer(&mut self, key: &[u8], value: Option<Vec<u8>>) {
@@ -573,6 +577,7 @@ impl Storage for Store {
     }
 
     fn put_owned(&mut self, key: &[u8], value: Vec<u8>) {
+        self.transaction.batch_bytes += value.len();
         self.put_value(key, value.into());
     }
 

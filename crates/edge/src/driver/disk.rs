@@ -16,9 +16,11 @@ pub(crate) const CLUSTER_KEY: &[u8] = b"\xffcluster";
 const PROBE_KEY: &[u8] = b"\xffprobe";
 
 /// So many commits within a second make the store busy, so that it uses its redo log.
-const BUSY_COMMITS: u32 = 8;
+const BUSY_COMMITS: usize = 8;
 /// Among many links, a healing alone brings more than that. What it stores is kept, so the log would write it twice more.
-const BUSY_COMMITS_AMONG_MANY: u32 = 24;
+const BUSY_COMMITS_AMONG_MANY: usize = 24;
+/// So do so many bytes of batches. An edge that is short of CPU has few turns, and long ones.
+const BUSY_BATCH_BYTES: usize = 64 << 10;
 
 /// What the witness makes of a disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,18 +43,22 @@ pub(crate) struct Disk {
     held: Option<Held>,
     /// Of commits that write something. An edge at rest has everything in its database.
     commits: Streak,
+    batch_bytes: Streak,
 }
 
 impl Disk {
     pub fn new(store: Store) -> Self {
-        Self { store, held: None, commits: Streak::new(Instant::now()) }
+        let now = Instant::now();
+        Self { store, held: None, commits: Streak::new(now), batch_bytes: Streak::new(now) }
     }
 
     /// Chooses between the redo log and the database, for the next commit. Batches are soon erased, so a stream
     /// of them belongs in the log.
     pub fn begin_turn(&mut self, has_many_links: bool, streams_batches: bool, now: Instant) {
         let per_s = if has_many_links { BUSY_COMMITS_AMONG_MANY } else { BUSY_COMMITS };
-        match self.commits.is_on(per_s, now) || streams_batches {
+        let streaks =
+            [self.commits.is_on(per_s, now), self.batch_bytes.is_on(BUSY_BATCH_BYTES, now)];
+        match streams_batches || streaks.contains(&true) {
             true => self.store.set_busy(true),
             false => self.checkpoint(),
         }
@@ -101,9 +107,7 @@ impl Disk {
 
     /// While frozen, this only checks that the reads were sound.
     pub fn commit(&mut self, term: Term) -> Result<(), StoreError> {
-        if self.has_written() {
-            self.commits.count();
-        }
+        self.commits.add(self.has_written().into());
         self.store.commit_for(term)
     }
 
@@ -145,6 +149,7 @@ impl Storage for Disk {
     }
 
     fn put_owned(&mut self, key: &[u8], value: Vec<u8>) {
+        self.batch_bytes.add(value.len());
         self.with(|disk| disk.put_owned(key, value));
     }
 

@@ -61,7 +61,7 @@ use crate::{
 /// A group is cut off after this much work, so that its first request is not kept waiting.
 const GROUP_LIMIT: Duration = Duration::from_millis(20);
 /// So many commits a second that follow devices' batches are a stream.
-const STREAM_COMMITS: u32 = 8;
+const STREAM_COMMITS: usize = 8;
 /// About 10 ms of work, so that syncs and writes go on while a large view is indexed.
 const INDEXED_ROWS_PER_TURN: usize = 4096;
 
@@ -188,7 +188,7 @@ impl Driver {
             let is_alone = self.edge.charter().layout.is_alone(self.shell.identity.seat);
             self.shell.disk.set_alone(is_alone);
             if std::mem::take(&mut self.shell.has_batches) && self.shell.disk.has_written() {
-                self.shell.batches.count();
+                self.shell.batches.add(1);
             }
             let commit_began = Instant::now();
             self.shell.note_delays(&sync_arrivals, began..commit_began);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 const LASTS: Duration = Duration::from_secs(10);
 
 pub(super) struct Streak {
-    count: u32,
+    count: usize,
     counted_from: Instant,
     until: Instant,
 }
@@ -16,12 +16,12 @@ impl Streak {
         Self { count: 0, counted_from: now, until: now }
     }
 
-    pub fn count(&mut self) {
-        self.count += 1;
+    pub fn add(&mut self, count: usize) {
+        self.count += count;
     }
 
-    /// Whether it has lately been counted `per_s` times within a second. Ask in each turn.
-    pub fn is_on(&mut self, per_s: u32, now: Instant) -> bool {
+    /// Whether it has lately come to `per_s` within a second. Ask in each turn.
+    pub fn is_on(&mut self, per_s: usize, now: Instant) -> bool {
         if self.count >= per_s {
             self.until = now + LASTS;
         }
@@ -41,7 +41,7 @@ mod tests {
         let began = Instant::now();
         let mut streak = Streak::new(began);
         let mut is_on_after = |count, at_s| {
-            (0..count).for_each(|_| streak.count());
+            streak.add(count);
             streak.is_on(3, began + Duration::from_secs(at_s))
         };
         assert!(!is_on_after(2, 1) && !is_on_after(2, 2));
