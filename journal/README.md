@@ -105,6 +105,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [edge-messages](edge-messages.md): messages between edges that can grow, and a rolling upgrade under load
 - [oldest-release](oldest-release.md): serving nothing older than `c662031f`, and testing old data without old programs
 - [rows](rows.md): tables that devices write, as a lattice inside an ordinary table
+- [comparing-exported-rows](comparing-exported-rows.md): the edges have the last word on the export's rows, with no clock
 - [rule-for-rows](rule-for-rows.md): the latest insert wins, in bytes that the release before still reads
 - [webhooks](webhooks.md): three senders with queues that merge, and an address that no JSON shows
 - [words](words.md): inner names before and after they took the field's words, for reading older entries

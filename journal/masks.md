@@ -26,12 +26,16 @@ A preview ignores hidden columns in what is asked of it, or a holder could guess
 An independent check of this change found a wrong answer that it had caused (`phone-keeps-a-masks-constants-after-two-applies`). `apply` compares a file only with the one before it. A phone that missed a file in between
 kept its stand-ins under the same edition, and showed null for a number that the view now had. I had seen that path, and wrongly taken it for negligible: going back to an earlier form of a view is what an operator does to undo a change.
 
-A device now fetches a view again whenever the file that it follows needs values that the held one hid. An application of `cd8b256e` cannot know that, and stays open as `earlier-game-keeps-a-masks-constants-after-two-applies`.
+A device now fetches a view again whenever the file that it follows needs values that the held one hid. An application of `cd8b256e` cannot know that (`earlier-game-keeps-a-masks-constants-after-two-applies`).
 
 | Option for those | Against |
 |---|---|
 | Put the mask in the edition | They would get no rows of any masked view, and nothing would tell them why. |
 | Mask only slices, which checksums verify | Every file in force that masks a servers' table would leak again, in plain use. |
-| Keep the masks of all earlier files in the charter, and refuse a file that meets one | It changes a stored record. This is the fix to try next. |
+| Add a dot for the mask to each derivation, and kill it when the mask changes | The only cure that needs no refusal. But the edge must then send every row again to a cursor that has passed them all, in packs too. Not built. |
+| **Keep the masks of all earlier files in the charter, and refuse a file that meets one** | Chosen. An edition that was once masked can never come back under another mask, even if no such application exists. |
 
-The refusal in `apply` stays for those applications, though it keeps a file that adds a mask from being undone (`file-that-adds-a-mask-cannot-be-undone`). Without it, one `apply` would give them a wrong answer.
+No stored record changed. A superseded file could already list the signatures of its views, and a mask is one more, under the view's name and edition with a space between. Earlier releases find no view of that name, and pass it on.
+A file that an earlier command has superseded lists none.
+
+So a file that adds a mask still cannot be undone as it was (`file-that-adds-a-mask-cannot-be-undone`). The plan now warns of it, as of every other final change, and names the form that can be undone. To take the earlier file would give those applications a wrong answer.

@@ -53,4 +53,4 @@ Whether a winner had *seen* a write cannot be stored exactly either. An insert n
 ## Left
 
 - Beside old edges, an insert by a clock that is over a second behind can lose to the row that it replaced, if an old edge has merged the delete away and that row comes again.
-- An old edge merges by the old rule, and today's exporter by the new. And an old update lands on its insert only if it comes before a later life has pruned it. So after a conflict in which an old program takes part, the export may differ from the edges. To keep such updates in the lattice would keep deleted values. The exporter could note each key whose write did not stand, and read it from an edge five seconds later. That was not built, since a current edge may lack writes across a partition, and to adopt its row would then lose them.
+- An old edge merges by the old rule, and today's exporter by the new. And an old update lands on its insert only if it comes before a later life has pruned it. So the exporter [compares its rows with the edges'](comparing-exported-rows.md).

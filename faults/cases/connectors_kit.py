@@ -273,12 +273,12 @@ def delayed(target, seconds):
 
 
 class Receiver(http.server.ThreadingHTTPServer):
-    """Answers 503 until `is_up`. `ids` has the column `id` of each row that it has taken."""
+    """Answers 503 until `is_up`. `ids` has the column `id` of each row that it has taken, and `gaps` each report of one."""
 
     request_queue_size = 64
 
     def __init__(self, at=None):
-        self.is_up, self.ids = False, set()
+        self.is_up, self.ids, self.gaps = False, set(), []
         super().__init__(("127.0.0.1", at or port()), self.Handler)
         self.url = f"http://127.0.0.1:{self.server_port}/"
 
@@ -302,7 +302,10 @@ class Receiver(http.server.ThreadingHTTPServer):
 
         def do_POST(self):
             event, is_up = json.loads(self.rfile.read(int(self.headers["content-length"]))), self.server.is_up
-            is_up and self.server.ids.add(event["data"]["row"]["id"])
+            if is_up and event["type"] == "rows.missed":
+                self.server.gaps.append(event["data"])
+            elif is_up:
+                self.server.ids.add(event["data"]["row"]["id"])
             self.wfile.write(b"HTTP/1.1 %d X\r\ncontent-length: 0\r\n\r\n" % (200 if is_up else 503))
 
 

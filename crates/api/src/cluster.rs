@@ -89,6 +89,8 @@ fn own_trouble(status: &EdgeStatus) -> Option<String> {
         caught_up,
         // It comes and goes within seconds, and mostly for another edge's sake.
         not_current: _,
+        // In `agree`.
+        keeps_no_values: _,
         // Judged in `copies`.
         ledgers: _,
         // In `gravest_trouble`.
@@ -152,7 +154,9 @@ impl ClusterStatus {
             edge.differs_in = unshared.map(|digest| digest.name.clone()).collect();
         }
         let agrees = |edge: &EdgeReport| edge.status.is_some() && edge.differs_in.is_empty();
-        let agree = !digests.is_empty() && edges.iter().all(agrees);
+        // No digest means that the role may read nothing, unless there is nothing to read.
+        let is_empty = edges.iter().flat_map(|it| &it.status).all(|it| it.keeps_no_values);
+        let agree = (is_empty || !digests.is_empty()) && edges.iter().all(agrees);
         let ledgers = copies::ledgers(&edges, layout);
         let mut status = Self {
             ok: false,

@@ -49,6 +49,9 @@ pub struct EdgeStatus {
     pub large_joins: Vec<String>,
     /// Whether it was started with a SQL file that has never been applied, and so does not run it.
     pub file_unapplied: bool,
+    /// Whether its SQL file has no variable whose values edges keep, as when all are only exported.
+    #[serde(default)]
+    pub keeps_no_values: bool,
     /// A number that is another after each start.
     pub run: u64,
     /// The version of the layout that it has.

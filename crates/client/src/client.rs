@@ -204,7 +204,7 @@ impl Client {
         self.endpoint.post_bytes("/v1/export", request)
     }
 
-    /// Sends an encoded `RowsRequest`, and returns a current edge's encoded `RowsPage`. Needs the right to export.
+    /// Sends an encoded `RowsRequest`, and returns the encoded `RowsPage`. Needs the right to export.
     pub fn export_rows(&mut self, request: &[u8]) -> Result<Vec<u8>, Error> {
         self.retrying(|client| client.endpoint.post_bytes("/v1/export/rows", request))
     }

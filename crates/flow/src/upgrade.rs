@@ -11,18 +11,25 @@ pub use change::Change;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    App, Column, Concurrent, Definition, Grant, Relation, SqlError, Type, Value, sql::locate,
+    App, Column, Concurrent, Definition, Grant, Relation, RelationId, SqlError, Type, Value,
+    sql::locate,
 };
 
 const READERS: &str = "programs built with the old file read it so: keep it, or add another view";
 
 /// A view as programs read it. It is kept when they no longer may, since they may again.
+///
+/// Or else a view's [masks](App::masked_views), under a name that no view can have, which earlier releases pass on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewSignature {
     name: String,
     /// The name and type of each, and whether it may be null.
     columns: Vec<(String, Type, bool)>,
     key_len: usize,
+}
+
+fn mask_name(digest: u64) -> String {
+    format!("{digest:016x}")
 }
 
 /// A change that is refused.
@@ -76,6 +83,41 @@ impl App {
         views
     }
 
+    /// The masks of each view that has any. A device of `cd8b256e` may hold their constants for good.
+    pub fn masked_views(&self) -> Vec<ViewSignature> {
+        let signature = |(id, _)| {
+            let digests = self.mask_digests(id);
+            let column =
+                |it: &Option<u64>| (it.map(mask_name).unwrap_or_default(), Type::Bool, true);
+            let columns = digests
+                .iter()
+                .any(Option::is_some)
+                .then(|| digests.iter().map(column).collect())?;
+            Some(ViewSignature { name: self.edition_name(id), columns, key_len: 0 })
+        };
+        let mut views = Vec::from_iter(self.relations().filter_map(signature));
+        views.sort_by(|a, b| a.name.cmp(&b.name));
+        views
+    }
+
+    fn edition_name(&self, view: RelationId) -> String {
+        format!("{} {:08x}", self[view].name, self.edition(view).form)
+    }
+
+    /// Checks that if `view` is back in an edition that `earlier` has masked, it has the same masks.
+    fn check_masks(&self, view: &str, earlier: &ViewSignature) -> Result<(), SqlError> {
+        let Some(id) = self.find(view).filter(|&id| self.edition_name(id) == earlier.name) else {
+            return Ok(());
+        };
+        let is_changed = |((was, ..), is): (&(String, _, _), Option<u64>)| {
+            !was.is_empty() && is.map(mask_name).as_ref() != Some(was)
+        };
+        match earlier.columns.iter().zip(self.mask_digests(id)).any(is_changed) {
+            true => Err(self.needs_hidden_values(&self[id])),
+            false => Ok(()),
+        }
+    }
+
     /// Whether it takes from devices a view that `old` let them read.
     pub fn withdraws_a_view_of(&self, old: &Self) -> bool {
         let mut views = old.relations().filter(|(_, relation)| relation.is_view());
@@ -84,6 +126,9 @@ impl App {
 
     /// Checks that if devices may read a view of this name, programs that know it so still can.
     pub fn check_against(&self, earlier: &ViewSignature) -> Result<(), SqlError> {
+        if let Some((view, _)) = earlier.name.split_once(' ') {
+            return self.check_masks(view, earlier);
+        }
         let Some(now) = self.find(&earlier.name).filter(|&id| self.is_for_devices(id)) else {
             return Ok(());
         };

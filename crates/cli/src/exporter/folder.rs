@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Result, ensure};
 use driftwood_client::api::value_to_json;
 use driftwood_edge::signals;
-use driftwood_flow::{Column, Key, Relation, RelationId, Row, Type, Value};
+use driftwood_flow::{Column, Key, Relation, Row, Type, Value};
 use driftwood_protocol::export::WriterKey;
 use driftwood_store::InPlace;
 use rusqlite::{
@@ -26,7 +26,7 @@ use rusqlite::{
 
 use super::{
     history,
-    rows::{self, Outcome, Stored},
+    rows::{self, Outcome, Section, Stored},
     sink::{Database, Transaction},
     sql,
 };
@@ -204,6 +204,20 @@ impl Transaction for rusqlite::Transaction<'_> {
         Ok(())
     }
 
+    /// SQLite cannot alter a column, so a copy takes its place.
+    fn allow_null(&mut self, table: &Relation, column: &str) -> Result<()> {
+        let query = "SELECT type FROM pragma_table_info(?) WHERE name = ? AND \"notnull\"";
+        let ty = self.query_row(query, (&table.name, column), |row| row.get::<_, String>(0));
+        let Some(ty) = ty.optional()? else { return Ok(()) };
+        let table = &table.name;
+        Ok(self.execute_batch(&format!(
+            r#"ALTER TABLE "{table}" ADD "the copy" {ty};
+            UPDATE "{table}" SET "the copy" = "{column}";
+            ALTER TABLE "{table}" DROP "{column}";
+            ALTER TABLE "{table}" RENAME "the copy" TO "{column}";"#
+        ))?)
+    }
+
     fn update_rows(&mut self, table: &Relation, rows: &[Row]) -> Result<Vec<usize>> {
         let values = sql::list(table.columns.iter().map(|it| format!("? AS \"{}\"", it.name)));
         let mut update = self.prepare(&sql::update(table, &format!("SELECT {values}")))?;
@@ -213,24 +227,30 @@ impl Transaction for rusqlite::Transaction<'_> {
         Ok(Vec::new())
     }
 
-    fn row_keys(&mut self, table: RelationId, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>> {
+    fn row_keys(&mut self, section: Section, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>> {
         let mut select = self.prepare(
             "SELECT key FROM driftwood_export_rows WHERE tally = ? AND key > ? ORDER BY key LIMIT ?",
         )?;
-        select.query_and_then((table.0, after, limit as i64), |row| Ok(row.get(0)?))?.collect()
+        select.query_and_then((section.0, after, limit as i64), |row| Ok(row.get(0)?))?.collect()
     }
 
-    fn row_states(&mut self, table: RelationId, keys: &[Vec<u8>]) -> Result<Vec<Stored>> {
+    fn row_states(&mut self, section: Section, keys: &[Vec<u8>]) -> Result<Vec<Stored>> {
         let mut select = self
             .prepare("SELECT key, state FROM driftwood_export_rows WHERE tally = ? AND key = ?")?;
         let find =
-            |key| select.query_row((table.0, key), |it| it.try_into()).optional().transpose();
+            |key| select.query_row((section.0, key), |it| it.try_into()).optional().transpose();
         Ok(keys.iter().filter_map(find).collect::<Result<_, _>>()?)
     }
 
-    fn set_row_states(&mut self, table: RelationId, states: &[Stored]) -> Result<()> {
+    fn set_row_states(&mut self, section: Section, states: &[Stored]) -> Result<()> {
         let mut replace = self.prepare("REPLACE INTO driftwood_export_rows VALUES (?, ?, ?)")?;
-        Ok(states.iter().try_for_each(|it| replace.execute((table.0, &it.0, &it.1)).map(drop))?)
+        Ok(states.iter().try_for_each(|it| replace.execute((section.0, &it.0, &it.1)).map(drop))?)
+    }
+
+    fn remove_row_states(&mut self, section: Section, keys: &[Vec<u8>]) -> Result<()> {
+        let mut delete =
+            self.prepare("DELETE FROM driftwood_export_rows WHERE tally = ? AND key = ?")?;
+        Ok(keys.iter().try_for_each(|key| delete.execute((section.0, key)).map(drop))?)
     }
 
     fn put_rows(&mut self, table: &Relation, outcomes: &[Outcome]) -> Result<()> {

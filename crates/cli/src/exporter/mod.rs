@@ -3,20 +3,24 @@
 //! A [`drainer`] for each edge fetches a page, and waits. The main thread commits all the pages that have
 //! come to the [`sink`] in one transaction, and lets their drainers go on. So a silent edge holds up no
 //! other, and rounds grow with the backlog. [`driftwood_protocol::export`] says why each update counts once.
+//! After each of its [`passes`] over the spools, it has the edges [`compare`] the rows that devices write.
 
+mod columns;
+mod compare;
 mod drainer;
 mod folder;
 mod history;
-mod once;
+mod passes;
 mod postgresql;
 mod refused;
 mod reload;
 mod rows;
+mod schema;
 mod sink;
 mod sql;
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::BTreeMap,
     sync::{
         Arc,
         mpsc::{self, Sender},
@@ -31,8 +35,10 @@ use driftwood_protocol::export::{Destination, ExportError, Page};
 use serde_json::json;
 
 use self::{
+    compare::{Comparison, Verdict},
     drainer::{Drainer, Fetched},
-    once::Progress,
+    passes::Pass,
+    schema::Schema,
     sink::Sink,
 };
 use crate::{answer::Answer, operator::Connection, text::counted};
@@ -44,6 +50,8 @@ const PAUSE_IF_ONCE: Duration = Duration::from_millis(50);
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// Between two tries of rows that the destination goes on refusing.
 const REFUSED_PAUSE: Duration = Duration::from_secs(30);
+/// For how long `--once` waits for edits to spread, or for writes to a row that differs to stop.
+const COMPARING_MAX: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[group(id = "continuous")]
@@ -68,9 +76,8 @@ struct Exporter<'a> {
     destination: Destination,
     /// The generation that each edge has named until then.
     claimed: BTreeMap<u16, u64>,
-    /// Every SQL file that an edge has had, and all their tallies.
-    files: BTreeMap<String, App>,
-    vocabulary: App,
+    schema: Schema,
+    comparison: Comparison,
     revision: u64,
     drainers: BTreeMap<u16, Drainer>,
     pages: Sender<Fetched>,
@@ -119,37 +126,40 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
         destination.generation = 0;
     }
     let (pages, arrivals) = mpsc::channel();
-    let (claimed, files, vocabulary, drainers) = Default::default();
+    let (claimed, schema, comparison, drainers) = Default::default();
     let mut exporter = Exporter {
         options,
         connection,
         sink,
         destination,
         claimed,
-        files,
-        vocabulary,
+        schema,
+        comparison,
         revision: 0,
         drainers,
         pages,
         exported: 0,
         reloaded: 0,
     };
+    let patience = if options.once { connection.patience } else { Duration::MAX };
+    let (mut pass, mut first_compared_at) = (Pass::new(patience), None);
     exporter.learn(source)?;
-    exporter.sink.retry_refused(&exporter.vocabulary)?;
+    exporter.sink.retry_refused(&exporter.schema)?;
     let (mut heard_at, mut retry_at) = (Instant::now(), Instant::now());
-    let mut progress = options.once.then(|| Progress::new(connection.patience));
     loop {
         let first = arrivals.recv_timeout(PAUSE).ok();
         let mut fetched = Vec::from_iter(first.into_iter().chain(arrivals.try_iter()));
         exporter.take(&mut fetched)?;
-        if let Some(progress) = &mut progress
-            && progress.is_done(&fetched, exporter.drainers.keys())?
-        {
-            exporter.finish_refused()?;
-            let (count, sink) = (exporter.exported, &exporter.sink);
-            let text = format!("Exported {} to {sink}.", counted(count, "update"));
-            return Answer::of_change(text, json!({ "updates": count }))
-                .print(connection.access.json);
+        if pass.is_done(&fetched, exporter.drainers.keys())? {
+            let verdict = exporter.compare()?;
+            // However long the first reading took, a difference gets its second.
+            let is_late = first_compared_at.is_some_and(|at: Instant| at.elapsed() > COMPARING_MAX);
+            first_compared_at.get_or_insert_with(Instant::now);
+            if options.once && (is_late || matches!(verdict, Verdict::Agreed | Verdict::Unanswered))
+            {
+                return exporter.finish(verdict);
+            }
+            pass = Pass::new(patience);
         }
         if !fetched.is_empty() {
             heard_at = Instant::now();
@@ -164,7 +174,7 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
         if !options.once
             && exporter.sink.refused > 0
             && retry_at <= Instant::now()
-            && !exporter.sink.retry_refused(&exporter.vocabulary)?
+            && !exporter.sink.retry_refused(&exporter.schema)?
         {
             exporter.check_none_refused().unwrap_or_else(|error| eprintln!("{error}."));
             retry_at = Instant::now() + REFUSED_PAUSE;
@@ -224,26 +234,36 @@ impl Exporter<'_> {
         }
         // An edge may name another commit than the last one seen here. Only the database can tell if it has that.
         if pages.iter().any(|page| !page.is_empty() || page.destination != self.destination) {
-            let commit = self.sink.commit(&self.vocabulary, &pages)?;
+            let commit = self.sink.commit(&self.schema, &pages)?;
             self.destination = commit.destination;
             self.exported += commit.updates;
         }
         Ok(())
     }
 
+    /// A profile with the edges that it drains.
+    fn edges(&self) -> Result<Profile> {
+        let edges = self.drainers.values().map(|it| it.url.clone()).collect();
+        Ok(Profile { edges, ..self.connection.access.administrator()? })
+    }
+
+    fn compare(&mut self) -> Result<Verdict> {
+        // The profile may be in the middle of a renewal. The drainers tell if it stays unreadable.
+        let Ok(edges) = self.edges() else { return Ok(Verdict::Unanswered) };
+        let commit = self.destination.commits;
+        let verdict = self.comparison.run(commit, &edges, &mut self.sink, &self.schema);
+        verdict.context("cannot compare the rows of the tables that devices write")
+    }
+
     fn reload(&mut self) -> Result<()> {
         let Some(is_needed) = self.sink.due_reload()? else { return Ok(()) };
-        let edges = self.drainers.values().map(|it| it.url.clone()).collect();
-        let profile = Profile { edges, ..self.connection.access.administrator()? };
-        let mut client = Client::new(&profile)?.with_patience(self.connection.patience);
-        match reload::run(&mut client, &mut self.sink, &self.vocabulary) {
+        let mut client = Client::new(&self.edges()?)?.with_patience(self.connection.patience);
+        match reload::run(&mut client, &mut self.sink, &self.schema, None) {
             Err(error) if !is_needed && error.is::<Error>() => {
-                eprintln!(
-                    "The rows that devices write will be checked at the next start: {error:#}"
-                );
+                eprintln!("The rows that devices write will be checked later: {error:#}");
                 Ok(())
             }
-            outcome => outcome,
+            outcome => outcome.map(drop),
         }
     }
 
@@ -257,19 +277,28 @@ impl Exporter<'_> {
         if page.destination.generation <= generation {
             return Ok(());
         }
-        self.sink.commit(&self.vocabulary, &[&page.bare(generation)])?;
+        self.sink.commit(&self.schema, &[&page.bare(generation)])?;
         anyhow::bail!(
             "the cluster has been restored, or this destination has lost its last take-over. If the \
              export is to go on here, run this once with --take-over"
         )
     }
 
-    /// Gives each row that is set aside another try, and fails if any is left.
-    fn finish_refused(&mut self) -> Result<()> {
-        for _ in 0..self.sink.refused.div_ceil(refused::RETRIED_AT_ONCE) {
-            self.sink.retry_refused(&self.vocabulary)?;
+    /// Ends `--once`. It gives each row that is set aside another try, and fails if any is left.
+    fn finish(&mut self, verdict: Verdict) -> Result<()> {
+        if matches!(verdict, Verdict::Apart | Verdict::Unanswered) {
+            eprintln!(
+                "Some edge is out of reach of the others, or gives no rows. So the rows that devices \
+                 write are compared with the edges' at a later run."
+            );
         }
-        self.check_none_refused()
+        for _ in 0..self.sink.refused.div_ceil(refused::RETRIED_AT_ONCE) {
+            self.sink.retry_refused(&self.schema)?;
+        }
+        self.check_none_refused()?;
+        let text = format!("Exported {} to {}.", counted(self.exported, "update"), self.sink);
+        Answer::of_change(text, json!({ "updates": self.exported }))
+            .print(self.connection.access.json)
     }
 
     fn check_none_refused(&self) -> Result<()> {
@@ -299,14 +328,8 @@ impl Exporter<'_> {
         ExportSource { revision, edges, files, cluster }: ExportSource,
     ) -> Result<()> {
         anyhow::ensure!(cluster == self.sink.cluster, "another cluster now has these addresses");
-        for sql in files {
-            if let Entry::Vacant(unknown) = self.files.entry(sql) {
-                let app = App::from_sql(unknown.key()).context(
-                    "the cluster's SQL file needs a later release of `driftwood` than this one",
-                )?;
-                self.sink.make_tables(unknown.insert(app))?;
-                self.vocabulary = App::vocabulary(self.files.values(), []);
-            }
+        if self.schema.learn(files)? {
+            self.sink.make_tables(&self.schema)?;
         }
         if revision >= self.revision {
             self.revision = revision;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use anyhow::{Context, Result};
 use driftwood_client::api::value_to_json;
-use driftwood_flow::{Column, Key, Relation, RelationId, Row, Value};
+use driftwood_flow::{Column, Key, Relation, Row, Value};
 use driftwood_postgres::Connection;
 use driftwood_protocol::export::WriterKey;
 use postgres::types::ToSql;
@@ -12,7 +12,7 @@ use serde_json::Value as Json;
 
 use super::{
     history, refused,
-    rows::{self, Outcome, Stored},
+    rows::{self, Outcome, Section, Stored},
     sink::{Database, Transaction},
     sql,
 };
@@ -202,6 +202,19 @@ impl Transaction for Connection {
         self.batch_execute(&String::from_iter(table.columns.iter().filter(is_lacking).map(add)))
     }
 
+    fn allow_null(&mut self, table: &Relation, column: &str) -> Result<()> {
+        let (name, query) = (
+            format!("\"{}\"", table.name),
+            "SELECT FROM pg_attribute WHERE attrelid = $1::text::regclass AND attname = $2 AND attnotnull",
+        );
+        match self.query_opt(query, &[&name, &column])? {
+            Some(_) => {
+                self.batch_execute(&format!("ALTER TABLE {name} ALTER \"{column}\" DROP NOT NULL"))
+            }
+            None => Ok(()),
+        }
+    }
+
     fn update_rows(&mut self, table: &Relation, rows: &[Row]) -> Result<Vec<usize>> {
         let arrays = (1..).zip(&table.columns).map(|(n, it)| format!("${n}::text[]::{}[]", it.ty));
         let (arrays, names) = (sql::list(arrays), sql::names(&table.columns));
@@ -226,25 +239,30 @@ impl Transaction for Connection {
         }
     }
 
-    fn row_keys(&mut self, table: RelationId, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>> {
+    fn row_keys(&mut self, section: Section, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>> {
         let select = "SELECT key FROM driftwood_export_rows WHERE tally = $1 AND key > $2 ORDER BY key LIMIT $3";
-        let rows = self.query(select, &[&i64::from(table.0), &after, &(limit as i64)])?;
+        let rows = self.query(select, &[&section.0, &after, &(limit as i64)])?;
         rows.into_iter().map(|row| Ok(row.try_get(0)?)).collect()
     }
 
-    fn row_states(&mut self, table: RelationId, keys: &[Vec<u8>]) -> Result<Vec<Stored>> {
+    fn row_states(&mut self, section: Section, keys: &[Vec<u8>]) -> Result<Vec<Stored>> {
         let select =
             "SELECT key, state FROM driftwood_export_rows WHERE tally = $1 AND key = ANY($2)";
-        let rows = self.query(select, &[&i64::from(table.0), &keys])?;
+        let rows = self.query(select, &[&section.0, &keys])?;
         rows.into_iter().map(|row| Ok((row.try_get(0)?, row.try_get(1)?))).collect()
     }
 
-    fn set_row_states(&mut self, table: RelationId, states: &[Stored]) -> Result<()> {
+    fn set_row_states(&mut self, section: Section, states: &[Stored]) -> Result<()> {
         let (keys, states): (Vec<_>, Vec<_>) = states.iter().map(|it| (&it.0, &it.1)).unzip();
         let upsert =
             "INSERT INTO driftwood_export_rows SELECT $1, * FROM unnest($2::bytea[], $3::bytea[])
             ON CONFLICT (tally, key) DO UPDATE SET state = excluded.state";
-        self.execute(upsert, &[&i64::from(table.0), &keys, &states]).map(drop)
+        self.execute(upsert, &[&section.0, &keys, &states]).map(drop)
+    }
+
+    fn remove_row_states(&mut self, section: Section, keys: &[Vec<u8>]) -> Result<()> {
+        let delete = "DELETE FROM driftwood_export_rows WHERE tally = $1 AND key = ANY($2)";
+        self.execute(delete, &[&section.0, &keys]).map(drop)
     }
 
     fn put_rows(&mut self, table: &Relation, outcomes: &[Outcome]) -> Result<()> {

@@ -1,6 +1,8 @@
 //! Device tables at the destination.
 //!
 //! Writes come in any order, so the table `driftwood_export_rows` keeps each key's state, deleted or not.
+//! It also lists the keys that have yet to be [compared](super::compare) with the edges'.
+//!
 //! Invariant: the application's table has the rows of those states, but for any that it has refused.
 
 use std::collections::{BTreeMap, HashSet};
@@ -17,6 +19,33 @@ pub const CREATE_TABLE: &str = "CREATE TABLE IF NOT EXISTS driftwood_export_rows
 
 /// Rows in one statement. Each may have 64 KB.
 const ROWS_MAX: usize = 2000;
+
+/// The most that the keys of one request take. An edge refuses a body of over 256 KB.
+const ASKED_BYTES_MAX: usize = 200 << 10;
+
+/// The rows of [`TABLE`] that have this `tally`.
+#[derive(Clone, Copy)]
+pub struct Section(pub i64);
+
+/// How the destination's states stand to those that a reload brings.
+#[derive(Clone, Copy)]
+pub enum Past {
+    /// They are of one history. The destination is at this commit.
+    Shared { commit: u64 },
+    /// The cluster has been restored, and the export is being taken over.
+    Undone,
+    /// It has been restored at some time, so the destination may have the only copy of a row.
+    Unknown,
+}
+
+/// A key that is not as an edge has it.
+#[derive(Hash)]
+pub struct Difference {
+    /// The key, with the edge's state.
+    theirs: Stored,
+    /// The last commit that has written it.
+    commit: u64,
+}
 
 /// A key of a device table, and its state, as the destination keeps them.
 pub type Stored = (Vec<u8>, Vec<u8>);
@@ -35,8 +64,23 @@ pub struct Table {
 }
 
 impl Table {
-    /// Merges `writes`, each as a key with its state.
-    pub fn merge(&self, writes: &[(Key, Value)], transaction: &mut dyn Transaction) -> Result<()> {
+    /// Each key with its state.
+    fn states(&self) -> Section {
+        Section(self.id.0.into())
+    }
+
+    /// Each key that has yet to be compared, with the last commit that has written it. Earlier releases ignore those.
+    fn checks(&self) -> Section {
+        Section(!self.states().0)
+    }
+
+    /// Merges `writes`, each as a key with its state, in that `commit`.
+    pub fn merge(
+        &self,
+        writes: &[(Key, Value)],
+        commit: u64,
+        transaction: &mut dyn Transaction,
+    ) -> Result<()> {
         for writes in writes.chunks(ROWS_MAX) {
             let mut by_key = BTreeMap::<_, Vec<_>>::new();
             for (encoded, _) in writes {
@@ -44,7 +88,7 @@ impl Table {
                 by_key.entry(postcard::to_stdvec(&write.key)?).or_default().push(write.state);
             }
             let keys = Vec::from_iter(by_key.keys().cloned());
-            let before = BTreeMap::from_iter(transaction.row_states(self.id, &keys)?);
+            let before = BTreeMap::from_iter(transaction.row_states(self.states(), &keys)?);
             let merged = |(key, writes): (Vec<u8>, Vec<_>)| {
                 let mut state =
                     before.get(&key).map(|it| decode(it)).transpose()?.unwrap_or_default();
@@ -52,32 +96,96 @@ impl Table {
                 Ok((key, state.encode()))
             };
             let stored = by_key.into_iter().map(merged).collect::<Result<Vec<_>>>()?;
-            transaction.set_row_states(self.id, &stored)?;
+            transaction.set_row_states(self.states(), &stored)?;
+            self.leave_unchecked(keys, commit, transaction)?;
             self.show(stored, transaction)?;
         }
         Ok(())
     }
 
-    /// Takes in the edges' `states`, and returns their stored keys. If the cluster `is_restored`, each replaces its
+    fn leave_unchecked(
+        &self,
+        keys: Vec<Vec<u8>>,
+        commit: u64,
+        transaction: &mut dyn Transaction,
+    ) -> Result<()> {
+        let checks = keys.into_iter().map(|key| (key, commit.to_be_bytes().into()));
+        transaction.set_row_states(self.checks(), &Vec::from_iter(checks))
+    }
+
+    /// The next keys that have yet to be compared, as many as one request can name.
+    pub fn unchecked(
+        &self,
+        after: &[u8],
+        transaction: &mut dyn Transaction,
+    ) -> Result<Vec<Vec<u8>>> {
+        let (keys, mut bytes) = (transaction.row_keys(self.checks(), after, ROWS_MAX)?, 0);
+        let fits = |key: &Vec<u8>| {
+            bytes += key.len();
+            bytes <= ASKED_BYTES_MAX
+        };
+        Ok(keys.into_iter().take_while(fits).collect())
+    }
+
+    /// Compares keys with the `states` of an edge which has every write up to that `horizon` among the commits.
+    /// It takes the edge's state if the difference `has_lasted`, and returns the other differences.
+    pub fn check(
+        &self,
+        states: &[RowWrite],
+        horizon: u64,
+        has_lasted: impl Fn(&Difference) -> bool,
+        transaction: &mut dyn Transaction,
+    ) -> Result<Vec<Difference>> {
+        let keys = stored_keys(states)?;
+        let commits = BTreeMap::from_iter(transaction.row_states(self.checks(), &keys)?);
+        let before = BTreeMap::from_iter(transaction.row_states(self.states(), &keys)?);
+        let (mut checked, mut taken, mut left) = (Vec::new(), Vec::new(), Vec::new());
+        for (key, RowWrite { state: theirs, .. }) in keys.into_iter().zip(states) {
+            let commit = commits.get(&key).and_then(|it| it.first_chunk().copied());
+            let Some(commit) = commit.map(u64::from_be_bytes).filter(|&it| it <= horizon) else {
+                continue;
+            };
+            let own = before.get(&key).map(|it| decode(it)).transpose()?.unwrap_or_default();
+            // Edges have no row of a closed day, and none that a restore has undone.
+            if !(theirs.is_unwritten() || theirs.is_update() || is_alike(&own, theirs)) {
+                let difference = Difference { theirs: (key.clone(), theirs.encode()), commit };
+                if !has_lasted(&difference) {
+                    left.push(difference);
+                    continue;
+                }
+                taken.push(difference.theirs);
+            }
+            checked.push(key);
+        }
+        transaction.remove_row_states(self.checks(), &checked)?;
+        transaction.set_row_states(self.states(), &taken)?;
+        self.show(taken, transaction).map(|()| left)
+    }
+
+    /// Takes in the edges' `states`, and returns their stored keys. If the `past` is undone, each replaces its
     /// key's own. A row changes only by what the destination lacked.
     pub fn load(
         &self,
         states: &[RowWrite],
-        is_restored: bool,
+        past: Past,
         transaction: &mut dyn Transaction,
     ) -> Result<Vec<Vec<u8>>> {
-        let keys = states.iter().map(|it| postcard::to_stdvec(&it.key));
-        let keys = keys.collect::<Result<Vec<_>, _>>()?;
-        let before = BTreeMap::from_iter(transaction.row_states(self.id, &keys)?);
-        let (mut stored, mut shown) = (Vec::new(), Vec::new());
+        let keys = stored_keys(states)?;
+        let before = BTreeMap::from_iter(transaction.row_states(self.states(), &keys)?);
+        let (mut stored, mut shown, mut differing) = (Vec::new(), Vec::new(), Vec::new());
         for (key, RowWrite { state: theirs, .. }) in keys.iter().zip(states) {
             let mut state = before.get(key).map(|it| decode(it)).transpose()?.unwrap_or_default();
             let is_news = !state.has(theirs);
             state.absorb([theirs]);
             shown.extend(is_news.then(|| (key.clone(), state.encode())));
-            stored.push((key.clone(), if is_restored { theirs } else { &state }.encode()));
+            differing.extend((!is_alike(&state, theirs)).then(|| key.clone()));
+            let kept = if matches!(past, Past::Undone) { theirs } else { &state };
+            stored.push((key.clone(), kept.encode()));
         }
-        transaction.set_row_states(self.id, &stored)?;
+        if let Past::Shared { commit } = past {
+            self.leave_unchecked(differing, commit, transaction)?;
+        }
+        transaction.set_row_states(self.states(), &stored)?;
         self.show(shown, transaction).map(|()| keys)
     }
 
@@ -89,13 +197,13 @@ impl Table {
         transaction: &mut dyn Transaction,
     ) -> Result<()> {
         let mut after = Vec::new();
-        while let mut keys = transaction.row_keys(self.id, &after, ROWS_MAX)?
+        while let mut keys = transaction.row_keys(self.states(), &after, ROWS_MAX)?
             && let Some(last) = keys.last()
         {
             after.clone_from(last);
             keys.retain(|it| !loaded.contains(it));
             let mut demoted = Vec::new();
-            for (key, state) in transaction.row_states(self.id, &keys)? {
+            for (key, state) in transaction.row_states(self.states(), &keys)? {
                 if !self
                     .relation
                     .retention
@@ -104,7 +212,7 @@ impl Table {
                     demoted.push((key, decode(&state)?.as_oldest().encode()));
                 }
             }
-            transaction.set_row_states(self.id, &demoted)?;
+            transaction.set_row_states(self.states(), &demoted)?;
         }
         Ok(())
     }
@@ -118,12 +226,12 @@ impl Table {
         narrow.columns = places.iter().map(|&at| self.relation.columns[at].clone()).collect();
         let mut after = Vec::new();
         while places.len() > narrow.key_len
-            && let keys = transaction.row_keys(self.id, &after, ROWS_MAX)?
+            && let keys = transaction.row_keys(self.states(), &after, ROWS_MAX)?
             && let Some(last) = keys.last()
         {
             after.clone_from(last);
             let (mut shown, mut rows) = (Vec::new(), Vec::new());
-            for (key, state) in transaction.row_states(self.id, &keys)? {
+            for (key, state) in transaction.row_states(self.states(), &keys)? {
                 let row =
                     self.relation.row_in(&postcard::from_bytes::<Key>(&key)?, &decode(&state)?);
                 if let Some(row) = row {
@@ -140,12 +248,27 @@ impl Table {
         Ok(())
     }
 
+    /// Writes every row again.
+    pub fn show_all(&self, transaction: &mut dyn Transaction) -> Result<()> {
+        let mut after = Vec::new();
+        while let keys = transaction.row_keys(self.states(), &after, ROWS_MAX)?
+            && let Some(last) = keys.last()
+        {
+            after.clone_from(last);
+            self.show_keys(&keys, transaction)?;
+        }
+        Ok(())
+    }
+
     /// Writes the rows that these keys have now.
     pub fn show_keys(&self, keys: &[Vec<u8>], transaction: &mut dyn Transaction) -> Result<()> {
-        self.show(transaction.row_states(self.id, keys)?, transaction)
+        self.show(transaction.row_states(self.states(), keys)?, transaction)
     }
 
     fn show(&self, stored: Vec<Stored>, transaction: &mut dyn Transaction) -> Result<()> {
+        if stored.is_empty() {
+            return Ok(());
+        }
         let outcome = |(stored_key, state): Stored| {
             let key: Key = postcard::from_bytes(&stored_key)?;
             let row = self.relation.row_in(&key, &decode(&state)?);
@@ -154,6 +277,14 @@ impl Table {
         let outcomes = stored.into_iter().map(outcome).collect::<Result<Vec<_>>>()?;
         transaction.put_rows(&self.relation, &outcomes)
     }
+}
+
+fn stored_keys(states: &[RowWrite]) -> Result<Vec<Vec<u8>>> {
+    Ok(states.iter().map(|it| postcard::to_stdvec(&it.key)).collect::<Result<_, _>>()?)
+}
+
+fn is_alike(one: &RowState<Value>, other: &RowState<Value>) -> bool {
+    one.has(other) && other.has(one)
 }
 
 fn decode(state: &[u8]) -> Result<RowState<Value>> {

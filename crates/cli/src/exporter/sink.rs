@@ -7,15 +7,17 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftwood_flow::{App, Key, Relation, RelationId, Row, Value};
+use driftwood_flow::{Key, Relation, RelationId, Row, Value};
 use driftwood_protocol::export::{Destination, Page, Round, Series, WriterKey};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    columns::Declarations,
     folder::Folder,
     history,
     postgresql::Postgresql,
-    rows::{self, Outcome, Stored},
+    rows::{self, Outcome, Past, Section, Stored},
+    schema::Schema,
 };
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -49,12 +51,15 @@ pub trait Transaction {
     fn count_refused(&mut self) -> Result<u64>;
     /// Makes [`rows::TABLE`] unless it exists, and adds to a device table the columns that it lacks.
     fn prepare_rows(&mut self, table: &Relation) -> Result<()>;
+    /// Lets a device table take rows without this column, if it has such a column.
+    fn allow_null(&mut self, table: &Relation, column: &str) -> Result<()>;
     /// Sets the columns of `table` in those of `rows` that it has. Returns the places of any that it refuses.
     fn update_rows(&mut self, table: &Relation, rows: &[Row]) -> Result<Vec<usize>>;
-    /// The first keys of a device table that follow `after`, in order.
-    fn row_keys(&mut self, table: RelationId, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>>;
-    fn row_states(&mut self, table: RelationId, keys: &[Vec<u8>]) -> Result<Vec<Stored>>;
-    fn set_row_states(&mut self, table: RelationId, states: &[Stored]) -> Result<()>;
+    /// The first keys of a section that follow `after`, in order.
+    fn row_keys(&mut self, section: Section, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>>;
+    fn row_states(&mut self, section: Section, keys: &[Vec<u8>]) -> Result<Vec<Stored>>;
+    fn set_row_states(&mut self, section: Section, states: &[Stored]) -> Result<()>;
+    fn remove_row_states(&mut self, section: Section, keys: &[Vec<u8>]) -> Result<()>;
     /// Sets aside those that the table refuses.
     fn put_rows(&mut self, table: &Relation, outcomes: &[Outcome]) -> Result<()>;
     /// Takes some of those out again, and returns their stored keys.
@@ -71,48 +76,46 @@ struct State {
     /// The names of the columns that each device table has been given.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     columns: BTreeMap<RelationId, BTreeSet<String>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    declarations: BTreeMap<RelationId, Declarations>,
     /// It has taken the export over, and has not [read](super::reload) the device tables since.
     #[serde(default)]
     must_reload: bool,
-    /// It has read them from an edge that reached every other. An exporter of `cd8b256e` drops this, as it does
-    /// some writes that edges keep.
+    /// It has read them from an edge that had the edits of all. An earlier exporter drops this, and does not note the
+    /// keys that it merges.
     #[serde(default)]
-    has_every_row: bool,
-    /// The cluster's restore when it last did.
+    has_read_all: bool,
+    /// The cluster's restore at the last take-over.
     #[serde(default)]
     restoration: u64,
 }
 
 impl State {
     fn is_reload_due(&self) -> bool {
-        self.must_reload || !self.has_every_row
+        self.must_reload || !self.has_read_all
     }
 
-    /// As [`Self::table`], for a device table. It gains the columns that are new.
+    /// As [`Self::table`], for a device table. Its columns follow the SQL file.
     fn table_of_rows(
         &mut self,
-        app: &App,
+        schema: &Schema,
         id: RelationId,
         transaction: &mut dyn Transaction,
     ) -> Result<rows::Table> {
-        let table = rows::Table { id, relation: self.table(app, id, transaction)? };
-        let (known, columns) = (self.columns.entry(id).or_default(), &table.relation.columns);
-        let is_new = Vec::from_iter(columns.iter().map(|it| known.insert(it.name.clone())));
-        if is_new.contains(&true) {
-            transaction.prepare_rows(&table.relation)?;
-            table.fill_columns(&is_new, transaction)?;
-        }
+        let table = rows::Table { id, relation: self.table(schema, id, transaction)? };
+        let given = self.columns.entry(id).or_default();
+        self.declarations.entry(id).or_default().follow(&table, given, transaction)?;
         Ok(table)
     }
 
     /// The tally under the name of its table, which is made if the tally is new.
     fn table(
         &mut self,
-        app: &App,
+        schema: &Schema,
         id: RelationId,
         transaction: &mut dyn Transaction,
     ) -> Result<Relation> {
-        let mut tally = app[id].clone();
+        let mut tally = schema[id].clone();
         if let Some(name) = self.tables.get(&id) {
             tally.name.clone_from(name);
             return Ok(tally);
@@ -138,8 +141,6 @@ pub struct Sink {
     pub cluster: u64,
     /// For how long a transaction is tried again. `None` for ever.
     patience: Option<Duration>,
-    /// Those that it has made sure of, each with its number of columns.
-    tables: BTreeSet<(RelationId, usize)>,
     /// The destination after the last round, as edges have been told of it.
     told: Option<Destination>,
     /// The numbers of this exporter's commits.
@@ -161,15 +162,7 @@ impl Sink {
         } else {
             Box::new(Folder::new(to)?)
         };
-        Ok(Self {
-            database,
-            cluster,
-            patience,
-            tables: BTreeSet::new(),
-            told: None,
-            series: None,
-            refused: 0,
-        })
+        Ok(Self { database, cluster, patience, told: None, series: None, refused: 0 })
     }
 
     pub fn destination(&mut self) -> Result<Destination> {
@@ -189,52 +182,82 @@ impl Sink {
         self.transact(|state, _| Ok(state.is_reload_due().then_some(state.must_reload)))
     }
 
-    /// One step of a reload, which is told whether this `restoration` is new. `None` if the reload is over.
+    /// One step of a reload, from edges of this `restoration`. `None` if the reload is over.
     pub fn reload<T>(
         &mut self,
-        app: &App,
+        schema: &Schema,
         table: RelationId,
         restoration: u64,
-        step: impl Fn(rows::Table, bool, &mut dyn Transaction) -> Result<T>,
+        step: impl Fn(rows::Table, Past, &mut dyn Transaction) -> Result<T>,
     ) -> Result<Option<T>> {
         self.transact(|state, transaction| {
-            let table = state.table_of_rows(app, table, transaction)?;
-            let is_restored = state.must_reload && state.restoration != restoration;
-            state.is_reload_due().then(|| step(table, is_restored, transaction)).transpose()
+            let table = state.table_of_rows(schema, table, transaction)?;
+            let past = match state.restoration == restoration {
+                true => Past::Shared { commit: state.destination.commits },
+                false if state.must_reload => Past::Undone,
+                false => Past::Unknown,
+            };
+            state.is_reload_due().then(|| step(table, past, transaction)).transpose()
         })
     }
 
     pub fn end_reload(&mut self, restoration: Option<u64>, is_whole: bool) -> Result<()> {
         self.transact(|state, _| {
-            state.has_every_row = is_whole;
-            (state.must_reload, state.restoration) =
-                (false, restoration.unwrap_or(state.restoration));
+            state.has_read_all = is_whole;
+            if std::mem::take(&mut state.must_reload) {
+                state.restoration = restoration.unwrap_or(state.restoration);
+            }
             Ok(())
         })
     }
 
-    /// Makes a table for each exported tally that has none.
-    pub fn make_tables(&mut self, app: &App) -> Result<()> {
-        let exported = app.relations().filter(|(_, it)| it.is_exported()).map(|(id, _)| id);
-        let widths = |id: &RelationId| (*id, app[*id].columns.len());
-        let new = Vec::from_iter(exported.filter(|id| !self.tables.contains(&widths(id))));
-        if new.is_empty() {
-            return Ok(());
-        }
-        self.transact(|state, it| {
-            new.iter().try_for_each(|&id| match app[id].is_device_table() {
-                true => state.table_of_rows(app, id, it).map(drop),
-                false => state.table(app, id, it).map(drop),
+    /// Whether any key has yet to be read from an edge.
+    pub fn has_unchecked_rows(&mut self, schema: &Schema) -> Result<bool> {
+        self.transact(|state, transaction| {
+            let mut is_due = state.is_reload_due();
+            for id in schema.device_tables() {
+                let table = state.table_of_rows(schema, id, transaction)?;
+                is_due = is_due || !table.unchecked(&[], transaction)?.is_empty();
+            }
+            Ok(is_due)
+        })
+    }
+
+    /// Does `work` on a device table, in one transaction.
+    pub fn with_rows<T>(
+        &mut self,
+        schema: &Schema,
+        id: RelationId,
+        work: impl Fn(rows::Table, &mut dyn Transaction) -> Result<T>,
+    ) -> Result<T> {
+        self.change_tables(|state, it| work(state.table_of_rows(schema, id, it)?, it))
+    }
+
+    /// Makes a table for each exported variable that has none, and has the others follow the SQL file.
+    pub fn make_tables(&mut self, schema: &Schema) -> Result<()> {
+        self.change_tables(|state, it| {
+            schema.exported().try_for_each(|id| match schema[id].is_device_table() {
+                true => state.table_of_rows(schema, id, it).map(drop),
+                false => state.table(schema, id, it).map(drop),
             })
-        })?;
-        self.tables.extend(new.iter().map(widths));
-        Ok(())
+        })
+    }
+
+    /// A transaction that may set rows aside.
+    fn change_tables<T>(
+        &mut self,
+        mut work: impl FnMut(&mut State, &mut dyn Transaction) -> Result<T>,
+    ) -> Result<T> {
+        let (outcome, refused) =
+            self.transact(|state, it| Ok((work(state, it)?, it.count_refused()?)))?;
+        self.refused = refused;
+        Ok(outcome)
     }
 
     /// Adds what is new in `pages`. If a commit's outcome is unknown, to repeat it adds nothing twice.
-    pub fn commit(&mut self, app: &App, pages: &[&Page]) -> Result<Commit> {
+    pub fn commit(&mut self, schema: &Schema, pages: &[&Page]) -> Result<Commit> {
         let (told, mut untried) = (self.told, self.series.take());
-        let (commit, series, refused) = self.transact(|state, transaction| {
+        let (commit, series) = self.change_tables(|state, transaction| {
             // A failed attempt may have been committed, and its number told to edges by another exporter.
             let mut series = untried.take();
             let round = Round::new(state.destination, pages.iter().copied())?;
@@ -242,48 +265,48 @@ impl Sink {
             let named = pages.iter().map(|page| page.destination).chain(told);
             history::check(transaction, state.destination, named)?;
             let marks = transaction.marks(&Vec::from_iter(round.writers().map(|it| &it[..])))?;
-            let additions = round.sum(app, &marks)?;
+            let additions = round.sum(&schema.vocabulary, &marks)?;
+            if !additions.marks.is_empty() {
+                let numbered = history::record(transaction, state.destination, series)?;
+                state.destination.commits = series.insert(numbered).last;
+            }
+            let number = state.destination.commits;
             for (&tally, rows) in &additions.rows {
-                let table = state.table(app, tally, transaction)?;
+                let table = state.table(schema, tally, transaction)?;
                 let failure = || format!("cannot add to its table `{}`", table.name);
                 match table.is_device_table() {
-                    true => (state.table_of_rows(app, tally, transaction))
-                        .and_then(|table| table.merge(rows, transaction)),
+                    true => (state.table_of_rows(schema, tally, transaction))
+                        .and_then(|table| table.merge(rows, number, transaction)),
                     false => transaction.merge(&table, rows),
                 }
                 .with_context(failure)?;
             }
             let marks = additions.marks.iter().map(|(writer, mark)| (&writer[..], &mark[..]));
             transaction.set_marks(&Vec::from_iter(marks))?;
-            if !additions.marks.is_empty() {
-                let numbered = history::record(transaction, state.destination, series)?;
-                state.destination.commits = series.insert(numbered).last;
-            }
             let commit = Commit { destination: state.destination, updates: additions.updates };
-            Ok((commit, series, transaction.count_refused()?))
+            Ok((commit, series))
         })?;
-        (self.told, self.series, self.refused) = (Some(commit.destination), series, refused);
+        (self.told, self.series) = (Some(commit.destination), series);
         Ok(commit)
     }
 
     /// Tries some of the rows that are set aside. Says whether any was taken.
-    pub fn retry_refused(&mut self, app: &App) -> Result<bool> {
-        let (before, after) = self.transact(|state, transaction| {
+    pub fn retry_refused(&mut self, schema: &Schema) -> Result<bool> {
+        let before = self.change_tables(|state, transaction| {
             let before = transaction.count_refused()?;
-            for (id, _) in app.relations().filter(|(_, it)| before > 0 && it.is_exported()) {
-                let table = state.table(app, id, transaction)?;
+            for id in schema.exported().filter(|_| before > 0) {
+                let table = state.table(schema, id, transaction)?;
                 if table.is_device_table() {
                     // A later write may have changed the row, so it is worked out again.
                     let keys = transaction.take_refused_keys(&table)?;
-                    state.table_of_rows(app, id, transaction)?.show_keys(&keys, transaction)?;
+                    state.table_of_rows(schema, id, transaction)?.show_keys(&keys, transaction)?;
                 } else {
                     transaction.retry_refused(&table)?;
                 }
             }
-            Ok((before, transaction.count_refused()?))
+            Ok(before)
         })?;
-        self.refused = after;
-        Ok(after < before)
+        Ok(self.refused < before)
     }
 
     fn transact<T>(
@@ -325,8 +348,9 @@ impl Sink {
                     destination,
                     tables: BTreeMap::new(),
                     columns: BTreeMap::new(),
+                    declarations: BTreeMap::new(),
                     must_reload: false,
-                    has_every_row: true,
+                    has_read_all: true,
                     restoration: 0,
                 });
             ensure!(

@@ -51,10 +51,15 @@ fn upsert_or_delete(table: &Relation, source: &str) -> String {
     let (name, key) = (&table.name, key(table));
     let (all, columns) = (names(&table.columns), &table.columns[..table.columns.len() - 1]);
     let source = format!("FROM ({source}) AS s ({all}) WHERE get_byte({NO_KEY}, 0) =");
-    let replace = replace_row(table, columns, &format!("SELECT {} {source} 1", names(columns)));
-    format!(
-        "WITH driftwood_gone AS (DELETE FROM \"{name}\" WHERE ({key}) IN (SELECT {key} {source} 0)) {replace}"
-    )
+    let deleted = format!("FROM \"{name}\" WHERE ({key}) IN (SELECT {key} {source} 0)");
+    // Row security and triggers can skip a delete without an error. Plain SQL can raise one only by a cast.
+    let is_gone = format!(
+        "SELECT CASE WHEN count(*) <= (SELECT count(*) FROM driftwood_gone) THEN TRUE
+        ELSE ('row security or a trigger forbids the delete of ' || count(*) || ' row')::boolean END {deleted}"
+    );
+    let written = format!("SELECT {} {source} 1 AND ({is_gone})", names(columns));
+    let replace = replace_row(table, columns, &written);
+    format!("WITH driftwood_gone AS (DELETE {deleted} RETURNING 1) {replace}")
 }
 
 /// Writes these `columns` of the rows that `source` gives. Any other column of the table keeps its value.

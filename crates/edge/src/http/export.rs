@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use axum::{Extension, Json, body::Body, extract::State};
 use bytes::Bytes;
 use driftwood_protocol::{
-    Caller, Refusal, Request, Response, Stage,
+    Caller, Refusal, Request, Response, Stage, WireError,
     export::{DrainRequest, RowsRequest},
 };
 
@@ -54,10 +54,7 @@ pub(super) async fn drain(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Bytes, Failure> {
-    require_exporter(&service, &caller)?;
-    let request = service.receive(body, body::SMALL_BYTES).await?;
-    require_exporter(&service.refreshed(), &caller)?;
-    let request = DrainRequest::decode(&request).map_err(Refusal::from)?;
+    let request = receive(&service, &caller, body, DrainRequest::decode).await?;
     let Response::Drained(page) = service.inbox.request(Request::Drain(request)).await? else {
         unreachable!("a drain is answered by Drained");
     };
@@ -77,15 +74,31 @@ pub(super) async fn rows(
     Extension(caller): Extension<Caller>,
     body: Body,
 ) -> Result<Bytes, Failure> {
-    require_exporter(&service, &caller)?;
-    let request = service.receive(body, body::SMALL_BYTES).await?;
-    require_exporter(&service.refreshed(), &caller)?;
-    let request = RowsRequest::decode(&request).map_err(Refusal::from)?;
-    let page = service.inbox.read(move |edge| match edge.is_current() {
-        true => Ok(edge.rows_for_export(&request).ok_or(Refusal::UnknownRelation)?),
-        false => Err(Failure::new(ErrorCode::CatchingUp, "this edge may lack rows; try another")),
+    let request = receive(&service, &caller, body, RowsRequest::decode).await?;
+    let page = service.inbox.read(move |edge| {
+        edge.check_stale(false)?;
+        if request.keys.is_none() && !edge.is_current() {
+            return Err(Failure::new(
+                ErrorCode::CatchingUp,
+                "this edge may lack rows; try another",
+            ));
+        }
+        Ok(edge.rows_for_export(&request).ok_or(Refusal::UnknownRelation)?)
     });
     Ok(page.await?.encode())
+}
+
+/// An exporter's request. Its right may be revoked while the body comes.
+async fn receive<T>(
+    service: &Pinned,
+    caller: &Caller,
+    body: Body,
+    decode: fn(&[u8]) -> Result<T, WireError>,
+) -> Result<T, Failure> {
+    require_exporter(service, caller)?;
+    let request = service.receive(body, body::SMALL_BYTES).await?;
+    require_exporter(&service.refreshed(), caller)?;
+    Ok(decode(&request).map_err(Refusal::from)?)
 }
 
 fn require_exporter(service: &Pinned, caller: &Caller) -> Result<(), Failure> {

@@ -178,6 +178,11 @@ impl Service {
             restore_unfinished: self.charter.borrow().restores.is_unfinished(),
             turned_away: self.links.directory.turned_away(),
             file_unapplied: !self.charter.borrow().versions.has(self.file_digest),
+            keeps_no_values: !self
+                .version()
+                .app
+                .relations()
+                .any(|it| it.1.is_live() && !it.1.is_local()),
             run: self.run,
             layout_version: self.charter.borrow().layout.version(),
             clock_s: jsonwebtoken::get_current_timestamp(),

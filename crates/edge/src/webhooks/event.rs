@@ -1,6 +1,6 @@
 //! An event's body and key.
 //!
-//! Invariant: both depend only on the webhook and the row, so every edge of every release makes the same.
+//! Invariant: for a row, both depend only on that and the webhook, so every edge of every release makes the same.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use crate::api::JsonRow;
 
 const BODY_BYTES_MAX: usize = 1 << 20;
 
-/// One row that has entered a view.
+/// One row that has entered a view, or word that some may be missed.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Event {
     /// The request's `webhook-id`.
@@ -27,6 +27,8 @@ enum Body<'a> {
     Entered { view: &'a str, row: &'a BTreeMap<String, serde_json::Value> },
     #[serde(rename = "row.too_large")]
     TooLarge { view: &'a str, sha256: String },
+    #[serde(rename = "rows.missed")]
+    Missed { view: &'a str, since: &'a str },
 }
 
 impl Event {
@@ -38,6 +40,11 @@ impl Event {
             body = to_json(&Body::TooLarge { view, sha256 });
         }
         Self::with_body(webhook, body)
+    }
+
+    /// Tells that a row which enters `view` after the time `since`, and leaves it again, may never be posted.
+    pub fn of_gap(webhook: u64, view: &str, since: &str) -> Self {
+        Self::with_body(webhook, to_json(&Body::Missed { view, since }))
     }
 
     /// The hash is cryptographic, since whoever could write a row with another's key would silence that row.

@@ -174,10 +174,15 @@ impl Queue {
         Ok(self.database.prepare_cached("SELECT 1 FROM held")?.exists([])?)
     }
 
-    /// Notes that a row which comes and goes now is missed.
-    pub fn note_gap(&mut self, now_s: i64) -> Result<()> {
+    /// Notes that a row which comes and goes now is missed. Its `report` to the receiver waits even in a full queue.
+    pub fn note_gap(&mut self, report: &Event, now_s: i64) -> Result<()> {
+        let transaction = self.database.transaction()?;
         let sql = "INSERT INTO gap VALUES (1, ?1, ?1) ON CONFLICT DO UPDATE SET last = ?1";
-        Ok(self.database.execute(sql, [now_s]).map(drop)?)
+        transaction.execute(sql, [now_s])?;
+        if is_delivered(&transaction, &report.key)?.is_none() {
+            insert(&transaction, &report.key, Some(&report.body), false, now_s)?;
+        }
+        Ok(transaction.commit()?)
     }
 
     /// The first and the last time that was so noted.
@@ -431,6 +436,16 @@ mod tests {
         queue.settle(&[large(0).key], &[], 0).unwrap();
         assert!(queue.has_ample_room().unwrap() && queue.enter((0..3).map(large), 0).unwrap());
         assert!(bodies(&queue) == [large(1).body, large(2).body]);
+    }
+
+    #[test]
+    fn a_gap_is_reported_once_however_full_the_queue_is() {
+        let (_data, mut queue) = queue();
+        let large = event(&" ".repeat(WAITING_BYTES_MAX as usize));
+        assert!(!queue.enter([large.clone(), event("missed")].into_iter(), 0).unwrap());
+        (1..3).for_each(|now_s| queue.note_gap(&event("gap"), now_s).unwrap());
+        assert!(bodies(&queue) == [large.body, "gap".into()]);
+        assert_eq!(queue.gap().unwrap(), Some((1, 2)));
     }
 
     #[test]

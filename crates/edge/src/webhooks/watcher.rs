@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use super::{
     Hook, PAUSE, POLL,
     event::Event,
-    now_s,
+    in_utc, now_s,
     queue::{Queue, QueueError},
 };
 use crate::{
@@ -41,6 +41,7 @@ struct Look {
     /// This edge's date, if the view reads `CURRENT_DATE`.
     today: Option<Date>,
     dating: Dating,
+    at_s: i64,
 }
 
 /// The rows that have entered since a look, and the view as it was defined then.
@@ -95,6 +96,8 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
     let (mut cursor, mut since, mut early_look) = (None, None, None);
     // The date of the last look, and since when the dates have not been agreed.
     let (mut shown, mut unagreed_at) = (None, None);
+    // When it last took a look of which it has recorded every row.
+    let mut whole_at_s = now_s();
     loop {
         let name = hook.webhook.view.clone();
         let look = move |committed: &mut Committed| look(committed, &name, cursor);
@@ -117,14 +120,14 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
                     ErrorCode::CatchingUp | ErrorCode::Overloaded | ErrorCode::Unavailable
                 );
                 if detail.code == ErrorCode::TooLarge {
-                    hook.with_queue(|queue| queue.note_gap(now_s())).await?;
+                    note_gap(hook, whole_at_s).await?;
                 }
                 hook.set_blocked((!is_passing).then_some(detail.message));
                 sleep(PAUSE).await;
                 continue;
             }
         };
-        let (today, dating) = (look.today, look.dating);
+        let (today, dating, looked_at_s) = (look.today, look.dating, look.at_s);
         // The queue may hold rows from before a restart.
         let may_hold = cursor.is_none() || unagreed_at.is_some();
         let has_gone_back = std::mem::replace(&mut shown, today) > today;
@@ -141,11 +144,13 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
         let has_room = dating == Dating::Wrong
             || tokio::select! {
                 biased;
-                has_room = record(hook, look, earlier) => has_room?,
+                has_room = record(hook, look, earlier, whole_at_s) => has_room?,
                 never = watching => match never {},
             };
-        if !has_room {
-            hook.with_queue(|queue| queue.note_gap(now_s())).await?;
+        if has_room {
+            whole_at_s = looked_at_s;
+        } else {
+            note_gap(hook, whole_at_s).await?;
         }
         if !has_room || dating == Dating::Wrong {
             // The rows that were not recorded are found again in the view.
@@ -153,7 +158,7 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
         }
         if dating == Dating::Agreed {
             unagreed_at = None;
-            if has_room { hook.set_blocked(None) } else { await_room(hook).await? }
+            if has_room { hook.set_blocked(None) } else { await_room(hook, whole_at_s).await? }
         } else {
             if unagreed_at.get_or_insert_with(Instant::now).elapsed() > UNAGREED_MAX {
                 hook.set_blocked(Some("most edges have not confirmed this edge's date".into()));
@@ -223,11 +228,23 @@ fn look(committed: &mut Committed, name: &str, cursor: Option<Cursor>) -> Result
     // Nothing is recorded then, so no snapshot is needed.
     let steps = steps.or_else(|| (dating == Dating::Wrong).then(Vec::new));
     let changes = steps.map_or_else(|| Changes::Snapshot(rows.iter().collect()), Changes::Steps);
-    Ok(Look { changes, cursor: head, since: Since { tap, app, view }, today, dating })
+    Ok(Look {
+        changes,
+        cursor: head,
+        since: Since { tap, app, view },
+        today,
+        dating,
+        at_s: now_s(),
+    })
 }
 
 /// Says whether the queue had room for every new row.
-async fn record(hook: &Hook, look: Look, earlier: Option<Since>) -> Result<bool, QueueError> {
+async fn record(
+    hook: &Hook,
+    look: Look,
+    earlier: Option<Since>,
+    whole_at_s: i64,
+) -> Result<bool, QueueError> {
     let Look { changes, since, today, dating, .. } = look;
     let held_under = today.filter(|_| dating != Dating::Agreed);
     let mut has_room = true;
@@ -247,7 +264,7 @@ async fn record(hook: &Hook, look: Look, earlier: Option<Since>) -> Result<bool,
                 passed.rows.retain(|row| !present.contains(row));
                 has_room &= enter(hook, &earlier, &passed.rows, held_under).await?;
                 if passed.has_gap {
-                    hook.with_queue(|queue| queue.note_gap(now_s())).await?;
+                    note_gap(hook, whole_at_s).await?;
                 }
             }
             hook.with_queue(|queue| queue.leave_all(now_s())).await?;
@@ -283,10 +300,16 @@ fn events(hook: &Hook, of: &Since, rows: &[Row]) -> impl Iterator<Item = Event> 
     Vec::from(rows).into_iter().map(event)
 }
 
-async fn await_room(hook: &Hook) -> Result<(), QueueError> {
+/// For the status and for the receiver, which gets one event for all that is noted with the same `since_s`.
+async fn note_gap(hook: &Hook, since_s: i64) -> Result<(), QueueError> {
+    let report = Event::of_gap(hook.id, &hook.webhook.view, &in_utc(since_s).to_string());
+    hook.with_queue(move |queue| queue.note_gap(&report, now_s())).await
+}
+
+async fn await_room(hook: &Hook, whole_at_s: i64) -> Result<(), QueueError> {
     hook.set_blocked(Some("its queue is full".into()));
     while !hook.with_queue(|queue| queue.has_ample_room()).await? {
         sleep(PAUSE).await;
     }
-    hook.with_queue(|queue| queue.note_gap(now_s())).await
+    note_gap(hook, whole_at_s).await
 }

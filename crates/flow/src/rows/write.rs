@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use driftwood_lattice::Lattice;
+use driftwood_lattice::{Lattice, table::ColumnId};
 
 use super::State;
 use crate::{
@@ -143,6 +143,11 @@ impl Relation {
             self.accepts_key(key)
                 && state.as_bytes().is_some_and(|it| it.len() <= RowWrite::ENCODED_BYTES_MAX)
         })
+    }
+
+    /// The id of each column after its key. A column's declaration decides it.
+    pub fn column_ids(&self) -> &[ColumnId] {
+        self.heading.columns()
     }
 
     /// The row that a key of this device table shows in `state`. A column that it has never had shows its default.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{Fault, SqlError, locate, misread};
 use crate::{
-    App, Grant, RelationId, Right, TallyKind,
+    App, Grant, Relation, RelationId, Right, TallyKind,
     view::{cut::Cut, masks::Mask},
 };
 
@@ -40,12 +40,17 @@ impl App {
     /// A device of `cd8b256e` keeps its rows of an edition, whatever their stand-ins were good for.
     fn check_masks_are_kept(&self, old: &Self) -> Result<(), SqlError> {
         let is_stale = |&(view, _): &(RelationId, _)| self.needs_values_hidden_by(old, view);
-        let Some((_, view)) = self.relations().find(is_stale) else { return Ok(()) };
+        self.relations()
+            .find(is_stale)
+            .map_or(Ok(()), |(_, view)| Err(self.needs_hidden_values(view)))
+    }
+
+    pub(crate) fn needs_hidden_values(&self, view: &Relation) -> SqlError {
         let message = format!(
             "`{}` would need values that it has hidden from devices, which would not fetch them",
             view.name
         );
-        Err(locate(self.source(), &view.name, None, message, BELOW_THE_JOIN))
+        locate(self.source(), &view.name, None, message, BELOW_THE_JOIN)
     }
 
     /// A grant that gives away more of a column than its view shows must say so, unless it gave that before.

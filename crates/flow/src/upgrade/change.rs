@@ -19,12 +19,13 @@ pub enum Change {
     /// A `view` gives other rows or columns. If it `is_sent_anew`, its holders need other ones too.
     /// If it only `needs_counts`, they keep their rows, and are sent more of its tallies.
     /// It `is_final` if the earlier file could not follow the new one. An `unheld_column` is one that
-    /// a new game cannot fill from what devices hold now.
+    /// a new game cannot fill from what devices hold now. If it `adds_mask`, the earlier file would need hidden values.
     ChangeView {
         view: String,
         is_sent_anew: bool,
         needs_counts: bool,
         is_final: bool,
+        adds_mask: bool,
         unheld_column: Option<String>,
     },
     /// The view of this name goes.
@@ -105,6 +106,7 @@ fn of_relation(old: &App, new: &App, id: RelationId) -> Vec<Change> {
                 is_sent_anew,
                 needs_counts,
                 is_final,
+                adds_mask: old.needs_values_hidden_by(new, id),
                 unheld_column,
             }]
         }
@@ -122,13 +124,20 @@ fn of_relation(old: &App, new: &App, id: RelationId) -> Vec<Change> {
 impl Change {
     /// What an operator should know before making the change.
     pub fn cautions(&self) -> Vec<String> {
-        let Self::ChangeView { view, is_final, unheld_column, .. } = self else {
+        let Self::ChangeView { view, is_final, adds_mask, unheld_column, .. } = self else {
             return Vec::new();
         };
         let undoing = is_final.then(|| {
             format!(
                 "the change of `{view}` cannot be undone by applying the earlier file. The view \
                  gains a column, a shorter key, or a column that is never NULL, and programs may rely on that."
+            )
+        });
+        let masking = adds_mask.then(|| {
+            format!(
+                "the change of `{view}` cannot be undone by applying the earlier file. Devices get \
+                 constants for the values that it hides, and some would keep those. To be free to undo \
+                 it, compute the column in a subquery of its own table, and LEFT JOIN that."
             )
         });
         let reading = unheld_column.as_ref().map(|column| {
@@ -138,7 +147,7 @@ impl Change {
                  holds cannot fill it. Ship the game later, or let the column be NULL."
             )
         });
-        undoing.into_iter().chain(reading).collect()
+        undoing.or(masking).into_iter().chain(reading).collect()
     }
 
     /// What it means for the cluster and its devices, if that needs saying.

@@ -12,7 +12,9 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc};
 use serde::Serialize;
 
 use super::{cut::Cut, factors::Factors};
-use crate::{App, BinaryOp, Expr, Function, Plan, RelationId, Row, Type, UnaryOp, Value};
+use crate::{
+    App, BinaryOp, Expr, Function, Plan, RelationId, Row, Type, UnaryOp, Value, app::digest,
+};
 
 /// Each is tried for each row.
 const STAND_INS_MAX: usize = 200;
@@ -54,6 +56,15 @@ impl App {
             && other.has_edition(self.edition(view))
             && !self.is_sliced(view)
             && masks(other).iter().zip(masks(self)).any(is_changed)
+    }
+
+    /// For each carrier of `view`, a digest of what is hidden in it, if anything is.
+    pub(crate) fn mask_digests(&self, view: RelationId) -> Vec<Option<u64>> {
+        if !self.has_later_sql(view) || self.is_sliced(view) {
+            return Vec::new();
+        }
+        let masks = Mask::all_of(self, view, &Cut::of(self, view));
+        masks.iter().map(|it| (!it.is_empty()).then(|| digest(&it.hidden))).collect()
     }
 }
 

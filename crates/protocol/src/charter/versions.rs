@@ -37,6 +37,7 @@ enum State {
     Superseded(Vec<Grant>),
     /// The same, by a file that took a view from devices, with the views that it let them read.
     /// Games that were built with it still read any later view of such a name in that way.
+    /// A file with masks ends so too, and lists those as well.
     Withdrawn(Vec<Grant>, Vec<ViewSignature>),
 }
 
@@ -106,19 +107,25 @@ impl Versions {
         let changes = app.changes_from(&base.app)?;
         app.check_as_new(Some(&base.app))?;
         for entry in self.0.values() {
-            if let State::Withdrawn(_, views) = &entry.state {
-                // An earlier release may have let `base` move a view's key.
-                let mut kept = views.iter().filter(|view| base.app.check_against(view).is_ok());
-                kept.try_for_each(|view| app.check_against(view))?;
-            }
+            let views = match &entry.state {
+                State::Standing(rival) => &rival.masked_views(),
+                State::Superseded(_) => continue,
+                State::Withdrawn(_, views) => views,
+            };
+            // An earlier release may have let `base` move a view's key, or change its mask.
+            let mut kept = views.iter().filter(|view| base.app.check_against(view).is_ok());
+            kept.try_for_each(|view| app.check_against(view))?;
         }
         let (mut versions, mut rivals) = (self.clone(), Vec::new());
         for version in self.standing().filter(|it| it.app.digest() != app.digest()) {
             match app.changes_from(&version.app) {
                 Ok(_) => {
                     let grants = version.app.device_grants().cloned().collect();
-                    let state = match app.withdraws_a_view_of(&version.app) {
-                        true => State::Withdrawn(grants, version.app.device_views()),
+                    let masks = version.app.masked_views();
+                    let state = match app.withdraws_a_view_of(&version.app) || !masks.is_empty() {
+                        true => {
+                            State::Withdrawn(grants, [version.app.device_views(), masks].concat())
+                        }
                         false => State::Superseded(grants),
                     };
                     versions
@@ -196,11 +203,12 @@ impl Versions {
 
 impl Entry {
     /// Two spellings of one file are ordered too, so that edges keep the same bytes.
-    fn rank(&self) -> (u32, u8, &str) {
+    fn rank(&self) -> (u32, usize, &str) {
         match &self.state {
             State::Standing(app) => (self.number, 0, app.source()),
             State::Superseded(_) => (self.number, 1, ""),
-            State::Withdrawn(..) => (self.number, 2, ""),
+            // An earlier release lists no masks.
+            State::Withdrawn(_, views) => (self.number, 2 + views.len(), ""),
         }
     }
 }
@@ -262,6 +270,24 @@ mod tests {
             let counter = versions.current().unwrap().app.find("c").unwrap();
             assert_eq!(versions.vocabulary().may_write("p", counter).map(|it| it.amount), amount);
         }
+    }
+
+    #[test]
+    fn an_edition_that_was_masked_comes_back_only_with_that_mask() {
+        let file = |test, filter| {
+            format!(
+                "CREATE TABLE u (id BIGINT PRIMARY KEY, secret TEXT, listed BOOLEAN);
+                CREATE VIEW v AS SELECT t.id, CASE WHEN {test} THEN u.secret END AS it
+                    FROM t LEFT JOIN u ON u.id = t.id {filter};
+                GRANT SELECT ON v TO phone;"
+            )
+        };
+        let files = [file("u.listed", ""), file("u.listed", "WHERE t.n > 0")];
+        let left = files.iter().fold(founded(), |versions, file| after(&versions, file).unwrap());
+        let refusal = after(&left, &file("u.listed IS NOT NULL", "")).unwrap_err();
+        assert!(refusal.to_string().contains("has hidden"), "{refusal}");
+        assert!(after(&left, &file("u.listed IS NOT NULL", "WHERE t.n > 1")).is_ok());
+        assert!(after(&left, &files[0]).is_ok());
     }
 
     #[test]

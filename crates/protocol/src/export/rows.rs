@@ -1,33 +1,36 @@
-//! The rows of a device table as one edge has them, for a destination that takes the export over.
+//! The rows of a device table as one edge has them.
 //!
 //! A spool has only writes, and an update or a delete means nothing without the row that it was made on.
 
 use bytes::Bytes;
 use driftwood_flow::{Calendar, Key, RelationId, Row, RowWrite};
+use driftwood_lattice::DotSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{WireError, stored};
 
-/// Asks for the keys of `table` that follow `after`, or for its first.
+/// Asks for some `keys` of `table`, or else for those that follow `after`, or for its first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RowsRequest {
     /// The device table.
     pub table: RelationId,
     /// The last key of the page before.
     pub after: Option<Key>,
+    /// The page has the first of these, in this order, even those that the edge knows nothing of.
+    pub keys: Option<Vec<Key>>,
 }
 
-/// Some keys in order, deleted ones too. It has none only at the table's end.
+/// Some keys in order, deleted ones too. It has none only if none is left.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RowsPage {
     /// Names the cluster's last restore.
     pub restoration: u64,
-    /// The edge reaches every other, so no side of a split has further rows.
-    pub is_whole: bool,
     /// The edge has no rows of the days that this closes.
     pub calendar: Calendar,
     /// Each is an [encoded](RowWrite::encode) state.
     pub rows: Vec<Row>,
+    /// All the edits that the edge has.
+    pub seen: DotSet,
 }
 
 impl RowsRequest {

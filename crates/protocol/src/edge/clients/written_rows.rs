@@ -78,7 +78,12 @@ impl WrittenRows {
     pub fn versions(&self, commit: Commit, state: &State) -> [Vec<Edit>; 2] {
         let mut edits = [Vec::new(), Vec::new()];
         for (&(table, ref key), Written { own, all, .. }) in &self.rows {
-            if !own.is_unwritten() && !state.edits.latest.has_closed(table, key) {
+            if own.is_unwritten() {
+                continue;
+            } else if state.edits.latest.has_closed(table, key) {
+                let version = |state| RowWrite { table, key: key.clone(), state }.as_version();
+                edits[0].extend(state.edits.remnant(table, all).map(version));
+            } else {
                 let is_beside = commit == Commit::PerhapsLater && own.is_update();
                 let state = if is_beside { own } else { all }.clone();
                 edits[usize::from(is_beside)]

@@ -28,6 +28,8 @@ const VERSIONS_MAX: usize = 8;
 const PAGE_KEYS_MAX: usize = 2000;
 /// One sweep looks at so many keys of each kind.
 const SWEPT_KEYS_MAX: usize = 16_384;
+/// How many [remnants](Edits::remnant) of a table stay. Each sweep passes over them.
+const REMNANTS_MAX: usize = 4096;
 /// Each seat sweeps less often than the one before, so that one edge as a rule does it all.
 const SWEEP_PERIODS: u16 = 32;
 
@@ -39,11 +41,14 @@ pub(super) struct RowEdits {
     untidy: BTreeSet<(RelationId, Key)>,
     /// When the log is next to be cut, and up to which position.
     cut: (Millis, u64),
+    /// The time of day, if the shell has told it.
+    clock_ms: Option<u64>,
 }
 
 impl RowEdits {
     pub fn new(run: u64) -> Self {
-        Self { author: Author::new(run.into()), rounds: 0, untidy: BTreeSet::new(), cut: (0, 0) }
+        let author = Author::new(run.into());
+        Self { author, rounds: 0, untidy: BTreeSet::new(), cut: (0, 0), clock_ms: None }
     }
 }
 
@@ -54,6 +59,22 @@ impl Edits {
         state.absorb([&self.latest.catalog().row_state(table, &key)]);
         state.absorb(writes);
         RowWrite { table, key, state }
+    }
+
+    pub fn set_clock(&mut self, unix_ms: u64) {
+        self.rows.clock_ms = Some(unix_ms);
+    }
+
+    /// What is kept of an exported row of a closed day, whose `state` a fast clock has made: its time, and no value.
+    /// A later write here then beats it at the export. This is in no batch, so it deletes nothing there.
+    pub fn remnant(&self, table: RelationId, state: &RowState<Value>) -> Option<RowState<Value>> {
+        let is_ahead = |it: &RowState<Value>| self.rows.clock_ms.is_some_and(|now| it.time() > now);
+        if !is_ahead(state) || state.is_update() || !self.vocabulary.get(table)?.is_exported() {
+            return None;
+        }
+        let mut remnant = RowState::default();
+        remnant.absorb([state].into_iter().chain(&state.delete()));
+        Some(remnant).filter(is_ahead)
     }
 
     /// Whether this edge has `write`, or has no more use for it.
@@ -129,7 +150,16 @@ impl Edits {
             if bytes > EDIT_BYTES {
                 break;
             } else if self.latest.has_closed(table, &key) {
-                edits.push(Edit::Delete { table: table.versions(), key });
+                let state = self.latest.catalog().row_state(table, &key);
+                let is_contested =
+                    self.latest.catalog().table(table.versions()).get(&key).count() > 1;
+                // A sweep names a lone remnant only if the table has too many.
+                edits.push(
+                    match self.remnant(table, &state).filter(|it| is_contested || *it != state) {
+                        Some(state) => RowWrite { table, key, state }.as_version(),
+                        None => Edit::Delete { table: table.versions(), key },
+                    },
+                );
             } else {
                 // The removal of each version joins those that are left.
                 let count = self.latest.catalog().table(table.versions()).get(&key).count();
@@ -188,36 +218,55 @@ impl Edits {
         self.rows.rounds = 0;
         let latest = &self.latest;
         let closed = latest.app().device_tables().flat_map(|table| {
-            latest.closed_rows(table).take(SWEPT_KEYS_MAX).map(move |key| (table, key.clone()))
+            let (edits, mut remnants) = (&*self, 0);
+            let is_due = move |key: &&Key| {
+                let state = latest.catalog().row_state(table, key);
+                let is_remnant = !state.is_present() && edits.remnant(table, &state) == Some(state);
+                remnants += usize::from(is_remnant);
+                !is_remnant || remnants > REMNANTS_MAX
+            };
+            let due = latest.closed_rows(table).filter(is_due).take(SWEPT_KEYS_MAX);
+            due.map(move |key| (table, key.clone()))
         });
         let contested = latest.contested_rows().iter().take(SWEPT_KEYS_MAX).cloned();
-        let before = std::mem::replace(&mut self.rows.untidy, closed.chain(contested).collect());
+        let untidy = closed.chain(contested).collect();
+        let before = std::mem::replace(&mut self.rows.untidy, untidy);
         self.join_versions(before.intersection(&self.rows.untidy).cloned().collect(), io);
     }
 }
 
 impl Edge {
-    /// The safe rows that an exporter asks for. `None` unless it exports that device table.
-    pub fn rows_for_export(&self, RowsRequest { table, after }: &RowsRequest) -> Option<RowsPage> {
-        let replica = self.state.edits.safe.replica();
+    /// The rows that an exporter asks for. `None` unless it exports that device table.
+    pub fn rows_for_export(&self, request: &RowsRequest) -> Option<RowsPage> {
+        let (table, Edits { latest, safe, vocabulary, .. }) = (request.table, &self.state.edits);
         let is_exported = |it: &&Relation| it.is_device_table() && it.is_exported();
-        self.state.edits.vocabulary.get(*table).filter(is_exported)?;
-        let (catalog, mut last) = (replica.catalog(), after.as_ref());
+        vocabulary.get(table).filter(is_exported)?;
+        let (mut last, is_open) =
+            (request.after.as_ref(), |key: &Key| !latest.has_closed(table, key));
+        let (catalog, keys): (_, Box<dyn Iterator<Item = &Key>>) = match &request.keys {
+            // A write can be exported before this edge knows it to be safe.
+            Some(keys) => (latest.catalog(), Box::new(keys.iter())),
+            None => {
+                let start = last.cloned().unwrap_or_else(|| Key::new([]));
+                let entries = safe.catalog().table(table.versions()).entries_from(start);
+                let keys = entries
+                    .filter_map(move |(key, ..)| (last.replace(key) != Some(key)).then_some(key));
+                (safe.catalog(), Box::new(keys.filter(move |key| is_open(key))))
+            }
+        };
         let (mut rows, mut bytes) = (Vec::new(), 0);
-        let start = after.clone().unwrap_or_else(|| Key::new([]));
-        for (key, ..) in catalog.table(table.versions()).entries_from(start) {
-            if rows.len() == PAGE_KEYS_MAX || bytes > EDIT_BYTES {
+        for key in keys.take(PAGE_KEYS_MAX) {
+            let mut state = RowState::default();
+            state.absorb(&is_open(key).then(|| catalog.row_state(table, key)));
+            rows.push(RowWrite { table, key: key.clone(), state }.encode());
+            bytes += catalog.row_bytes(table, key);
+            if bytes > EDIT_BYTES {
                 break;
-            } else if last.replace(key) != Some(key) {
-                let mut state = RowState::default();
-                state.absorb([&catalog.row_state(*table, key)]);
-                bytes += catalog.row_bytes(*table, key);
-                rows.push(RowWrite { table: *table, key: key.clone(), state }.encode());
             }
         }
         let charter = &self.state.amendments.charter;
         let calendar = Calendar { today: None, agreed: charter.date };
-        let is_whole = self.state.edits.unsettled.reaches_every_edge;
-        Some(RowsPage { restoration: charter.restoration, is_whole, calendar, rows })
+        let seen = latest.catalog().seen().clone();
+        Some(RowsPage { restoration: charter.restoration, calendar, rows, seen })
     }
 }

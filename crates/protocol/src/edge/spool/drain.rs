@@ -110,6 +110,7 @@ impl Edge {
     pub fn set_time(&mut self, unix_ms: u64) {
         self.spool_waits.unix_s = Some(unix_ms / 1000);
         self.state.unix_ms = Some(unix_ms);
+        self.state.edits.set_clock(unix_ms);
     }
 
     /// Drops what the request's receipt covers, and gives the next page.

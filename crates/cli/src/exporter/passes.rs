@@ -1,7 +1,7 @@
-//! When `--once` is done: each edge has folded all that it held at the start, and that is exported.
+//! A *pass* ends when each edge has folded all that it held at the start, and that is exported.
 //!
-//! That takes two passes over all edges. What one edge carries for others ends in *their* spools, perhaps
-//! after those were found empty. When the first pass has ended, every such batch is with its keepers.
+//! That takes two laps over all edges. What one edge carries for others ends in *their* spools, perhaps
+//! after those were found empty. When the first lap has ended, every such batch is with its keepers.
 
 use std::{
     collections::BTreeMap,
@@ -13,17 +13,18 @@ use driftwood_client::api::list;
 
 use super::drainer::Fetched;
 
-pub struct Progress {
+pub struct Pass {
     edges: BTreeMap<u16, Stage>,
-    /// When the second pass began.
-    second_pass: Option<Instant>,
+    /// When the present lap began.
+    began: Instant,
+    is_second_lap: bool,
     patience: Duration,
     moved_at: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
-    /// It had received so many batches when it first answered in this run and pass.
+    /// It had received so many batches when it first answered in this run and lap.
     Draining {
         run: u64,
         received: u64,
@@ -33,9 +34,10 @@ enum Stage {
     Trimmed,
 }
 
-impl Progress {
+impl Pass {
     pub fn new(patience: Duration) -> Self {
-        Self { edges: BTreeMap::new(), second_pass: None, patience, moved_at: Instant::now() }
+        let began = Instant::now();
+        Self { edges: BTreeMap::new(), began, is_second_lap: false, patience, moved_at: began }
     }
 
     /// Takes note of pages that have been committed. Fails if nothing has moved for too long.
@@ -44,8 +46,8 @@ impl Progress {
         committed: &[Fetched],
         seats: impl Iterator<Item = &'a u16>,
     ) -> Result<bool> {
-        let is_of_pass = |it: &&Fetched| !it.is_claim && Some(it.asked_at) > self.second_pass;
-        for Fetched { seat, page, .. } in committed.iter().filter(is_of_pass) {
+        let is_of_lap = |it: &&Fetched| !it.is_claim && it.asked_at > self.began;
+        for Fetched { seat, page, .. } in committed.iter().filter(is_of_lap) {
             let (before, run) = (self.edges.get(seat).copied(), page.receipt.run);
             let received = match before {
                 Some(Stage::Draining { run: same, received }) if same == run => received,
@@ -63,8 +65,8 @@ impl Progress {
         let awaited =
             Vec::from_iter(seats.filter(|it| self.edges.get(it) != Some(&Stage::Trimmed)));
         let is_done = awaited.is_empty();
-        if is_done && self.second_pass.is_none() {
-            *self = Self { second_pass: Some(Instant::now()), ..Self::new(self.patience) };
+        if is_done && !self.is_second_lap {
+            *self = Self { is_second_lap: true, ..Self::new(self.patience) };
             return Ok(false);
         }
         ensure!(

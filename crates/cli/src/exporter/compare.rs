@@ -1,0 +1,139 @@
+//! The edges have the last word on the rows of device tables.
+//!
+//! A spool has only writes. Beside programs of `cd8b256e` the result of a merge depends on its order, so what the
+//! destination has merged is provisional, and the key is *unchecked*. Between two [passes](super::passes) over the
+//! spools, those keys are read from an edge that has every edit which any edge had. Such an edge cannot be behind the
+//! destination. It may be ahead, so its state is taken only if a whole pass has brought no write to that key.
+//!
+//! Invariant: no clock decides, and nothing is compared while an edge is silent or cut off.
+//! Cost: one request to each edge, and one more read of each row that was written.
+
+use std::{
+    collections::HashSet,
+    hash::{BuildHasher, RandomState},
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use driftwood::lattice::{DotSet, Lattice};
+use driftwood_client::{Client, Error, Profile};
+use driftwood_flow::{Key, RelationId};
+use driftwood_protocol::export::{RowsPage, RowsRequest};
+
+use super::{reload, rows::Difference, schema::Schema, sink::Sink};
+
+#[derive(Default)]
+pub struct Comparison {
+    /// That of the last try. While writes go on, no edge may have all of the newest.
+    earlier: Option<Horizon>,
+    /// The hash of each difference at the last reading.
+    differences: HashSet<u64>,
+    hasher: RandomState,
+    /// The destination's latest commit when no key was left to check.
+    agreed_at: Option<u64>,
+}
+
+/// All the edits that any edge had, some time after a commit of the destination.
+#[derive(Clone)]
+struct Horizon {
+    commit: u64,
+    edits: DotSet,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Verdict {
+    /// Each key that was read is as the edges have it.
+    Agreed,
+    /// Some key differs, perhaps by a write that is on its way.
+    Differs,
+    /// No edge has all that the others have.
+    Apart,
+    /// Some edge gives no rows, as those of `cd8b256e` do not.
+    Unanswered,
+}
+
+impl Comparison {
+    /// Call it after a pass that began after the last call. `commit` is the destination's latest.
+    pub fn run(
+        &mut self,
+        commit: u64,
+        edges: &Profile,
+        sink: &mut Sink,
+        schema: &Schema,
+    ) -> Result<Verdict> {
+        let Some(table) = schema.device_tables().next() else { return Ok(Verdict::Agreed) };
+        if self.agreed_at == Some(commit) || !sink.has_unchecked_rows(schema)? {
+            self.agreed_at = Some(commit);
+            return Ok(Verdict::Agreed);
+        }
+        let Ok(mut answers) = ask_all(edges, table) else { return Ok(Verdict::Unanswered) };
+        let newest = Horizon { commit, edits: DotSet::join_all(answers.iter().map(|it| &it.1)) };
+        let horizons = [Some(newest.clone()), self.earlier.replace(newest)];
+        let with_edge = |horizon: Horizon| {
+            Some((answers.iter().position(|it| it.1.covers(&horizon.edits))?, horizon))
+        };
+        let Some((place, horizon)) = horizons.into_iter().flatten().find_map(with_edge) else {
+            return Ok(Verdict::Apart);
+        };
+        match self.read(&mut answers[place].0, &horizon, sink, schema) {
+            Err(error) if error.is::<Error>() => Ok(Verdict::Unanswered),
+            verdict => verdict,
+        }
+    }
+
+    fn read(
+        &mut self,
+        client: &mut Client,
+        horizon: &Horizon,
+        sink: &mut Sink,
+        schema: &Schema,
+    ) -> Result<Verdict> {
+        if sink.due_reload()?.is_some() && !reload::run(client, sink, schema, Some(&horizon.edits))?
+        {
+            return Ok(Verdict::Apart);
+        }
+        let mut differences = HashSet::new();
+        for id in schema.device_tables() {
+            let mut after = Vec::new();
+            while let stored = sink.with_rows(schema, id, |it, db| it.unchecked(&after, db))?
+                && !stored.is_empty()
+            {
+                let keys = stored.iter().map(|it| postcard::from_bytes::<Key>(it));
+                let page = ask(client, id, keys.collect::<Result<_, _>>()?)?;
+                let states = page.states(id)?;
+                // It may have lost its disk since it first answered.
+                let Some(last) = states.last().filter(|_| page.seen.covers(&horizon.edits)) else {
+                    return Ok(Verdict::Apart);
+                };
+                after = postcard::to_stdvec(&last.key)?;
+                let hash = |it: &Difference| self.hasher.hash_one((id, it));
+                let has_lasted = |it: &Difference| self.differences.contains(&hash(it));
+                let left = sink.with_rows(schema, id, |table, transaction| {
+                    table.check(&states, horizon.commit, has_lasted, transaction)
+                })?;
+                differences.extend(left.iter().map(hash));
+            }
+        }
+        self.differences = differences;
+        Ok(if self.differences.is_empty() { Verdict::Agreed } else { Verdict::Differs })
+    }
+}
+
+/// Each edge, with the edits that it has.
+fn ask_all(edges: &Profile, table: RelationId) -> Result<Vec<(Client, DotSet)>> {
+    let ask_one = |seat| {
+        let mut client = Client::only_at(edges, seat)?.with_patience(Duration::ZERO);
+        let seen = ask(&mut client, table, Vec::new())?.seen;
+        Ok((client, seen))
+    };
+    thread::scope(|scope| {
+        let asked = Vec::from_iter(edges.seats().map(|seat| scope.spawn(move || ask_one(seat))));
+        asked.into_iter().map(|it| it.join().expect("a request does not panic")).collect()
+    })
+}
+
+fn ask(client: &mut Client, table: RelationId, keys: Vec<Key>) -> Result<RowsPage> {
+    let request = RowsRequest { table, after: None, keys: Some(keys) };
+    Ok(RowsPage::decode(&client.export_rows(&request.encode())?)?)
+}
