@@ -31,3 +31,4 @@ The notes are rows of `driftwood_export_rows` under the complement of the table'
 - A key that is written in every pass is not corrected until it rests.
 - A row of a closed day cannot be compared.
 - A key whose write reaches no spool, as a clone's can, is not noted.
+- A server's write to an exported table must still fit in one batch of 1 MB (`exported-device-table-refuses-a-write-of-one-megabyte`). Edges of `cd8b256e` call a larger batch malformed, and no edge knows the release of every keeper. To spool only the keys, and fetch the rows by a comparison, would part a call's rows from its adds, and lose those of closed days. The fix to try is a stamp with several batches that count together.

@@ -11,8 +11,9 @@
 use std::{
     collections::HashSet,
     hash::{BuildHasher, RandomState},
+    sync::{Arc, mpsc},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
@@ -25,6 +26,8 @@ use super::{reload, rows::Difference, schema::Schema, sink::Sink};
 
 #[derive(Default)]
 pub struct Comparison {
+    /// For how long it waits until all edges have answered. Nothing is exported meanwhile.
+    patience: Duration,
     /// That of the last try. While writes go on, no edge may have all of the newest.
     earlier: Option<Horizon>,
     /// The hash of each difference at the last reading.
@@ -54,11 +57,15 @@ pub enum Verdict {
 }
 
 impl Comparison {
+    pub fn new(patience: Duration) -> Self {
+        Self { patience, ..Self::default() }
+    }
+
     /// Call it after a pass that began after the last call. `commit` is the destination's latest.
     pub fn run(
         &mut self,
         commit: u64,
-        edges: &Profile,
+        edges: Profile,
         sink: &mut Sink,
         schema: &Schema,
     ) -> Result<Verdict> {
@@ -67,7 +74,9 @@ impl Comparison {
             self.agreed_at = Some(commit);
             return Ok(Verdict::Agreed);
         }
-        let Ok(mut answers) = ask_all(edges, table) else { return Ok(Verdict::Unanswered) };
+        let Ok(mut answers) = ask_all(edges, table, self.patience) else {
+            return Ok(Verdict::Unanswered);
+        };
         let newest = Horizon { commit, edits: DotSet::join_all(answers.iter().map(|it| &it.1)) };
         let horizons = [Some(newest.clone()), self.earlier.replace(newest)];
         let with_edge = |horizon: Horizon| {
@@ -121,16 +130,18 @@ impl Comparison {
 }
 
 /// Each edge, with the edits that it has.
-fn ask_all(edges: &Profile, table: RelationId) -> Result<Vec<(Client, DotSet)>> {
-    let ask_one = |seat| {
-        let mut client = Client::only_at(edges, seat)?.with_patience(Duration::ZERO);
-        let seen = ask(&mut client, table, Vec::new())?.seen;
-        Ok((client, seen))
-    };
-    thread::scope(|scope| {
-        let asked = Vec::from_iter(edges.seats().map(|seat| scope.spawn(move || ask_one(seat))));
-        asked.into_iter().map(|it| it.join().expect("a request does not panic")).collect()
-    })
+fn ask_all(edges: Profile, table: RelationId, patience: Duration) -> Result<Vec<(Client, DotSet)>> {
+    let (edges, (answer, answers), began) = (Arc::new(edges), mpsc::channel(), Instant::now());
+    for seat in edges.seats() {
+        let (edges, answer) = (edges.clone(), answer.clone());
+        let ask_one = move || {
+            let mut client = Client::only_at(&edges, seat)?.with_patience(Duration::ZERO);
+            let seen = ask(&mut client, table, Vec::new())?.seen;
+            Ok((client, seen))
+        };
+        thread::spawn(move || _ = answer.send(ask_one()));
+    }
+    edges.seats().map(|_| answers.recv_timeout(patience.saturating_sub(began.elapsed()))?).collect()
 }
 
 fn ask(client: &mut Client, table: RelationId, keys: Vec<Key>) -> Result<RowsPage> {

@@ -50,6 +50,8 @@ const PAUSE_IF_ONCE: Duration = Duration::from_millis(50);
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// Between two tries of rows that the destination goes on refusing.
 const REFUSED_PAUSE: Duration = Duration::from_secs(30);
+/// For how long an edge that falls silent just after a pass holds up the others.
+const SURVEY_MAX: Duration = Duration::from_secs(2);
 /// For how long `--once` waits for edits to spread, or for writes to a row that differs to stop.
 const COMPARING_MAX: Duration = Duration::from_secs(5);
 
@@ -126,7 +128,7 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
         destination.generation = 0;
     }
     let (pages, arrivals) = mpsc::channel();
-    let (claimed, schema, comparison, drainers) = Default::default();
+    let (claimed, schema, drainers) = Default::default();
     let mut exporter = Exporter {
         options,
         connection,
@@ -134,7 +136,11 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
         destination,
         claimed,
         schema,
-        comparison,
+        comparison: Comparison::new(if options.once {
+            connection.patience.max(SURVEY_MAX)
+        } else {
+            SURVEY_MAX
+        }),
         revision: 0,
         drainers,
         pages,
@@ -251,7 +257,7 @@ impl Exporter<'_> {
         // The profile may be in the middle of a renewal. The drainers tell if it stays unreadable.
         let Ok(edges) = self.edges() else { return Ok(Verdict::Unanswered) };
         let commit = self.destination.commits;
-        let verdict = self.comparison.run(commit, &edges, &mut self.sink, &self.schema);
+        let verdict = self.comparison.run(commit, edges, &mut self.sink, &self.schema);
         verdict.context("cannot compare the rows of the tables that devices write")
     }
 

@@ -104,6 +104,10 @@ pub(super) async fn watch(hook: &Hook, inbox: &Inbox) -> Result<Infallible, Queu
         let is_news = move |it: &Result<Look, _>| {
             !it.as_ref().is_ok_and(|it| Some(it.cursor) == cursor && unagreed_at.is_none())
         };
+        // The view has become another twice, and nothing has followed the last.
+        if early_look.as_ref().is_some_and(|it: &Look| it.since.tap.is_cut()) {
+            note_gap(hook, whole_at_s).await?;
+        }
         // After a failure it reads instead, since clients may have taken every place to wait in.
         let found = match (early_look.take(), hook.is_watching.load(Relaxed)) {
             (Some(early), _) => Ok(early),
