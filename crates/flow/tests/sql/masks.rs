@@ -74,3 +74,14 @@ fn a_file_may_not_need_values_that_devices_hold_only_stand_ins_for() {
         assert_eq!(new.check_as_new(Some(old)).is_ok(), is_taken);
     }
 }
+
+#[test]
+fn the_plan_warns_of_just_the_masks_that_cannot_be_undone() {
+    let plain = app("pay", "");
+    for (column, is_final) in [("CASE WHEN is_listed THEN pay END", true), ("pay * 2", false)] {
+        let new = app(column, "");
+        let changes = new.changes_from(&plain).unwrap();
+        assert_eq!(changes.iter().any(|it| !it.cautions().is_empty()), is_final, "{column}");
+        assert_eq!(plain.check_as_new(Some(&new)).is_err(), is_final, "{column}");
+    }
+}

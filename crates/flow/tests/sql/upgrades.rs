@@ -51,8 +51,14 @@ fn a_view_is_sent_anew_only_if_it_changes_below_its_cut() {
         let changes = compile(&new).changes_from(&compile(PINECREST)).unwrap();
         // The one that is not sent anew gains a column, which an old game's state can fill.
         let (view, is_final, unheld_column) = ("ads".into(), !is_sent_anew, None);
-        let change =
-            Change::ChangeView { view, is_sent_anew, needs_counts: false, is_final, unheld_column };
+        let change = Change::ChangeView {
+            view,
+            is_sent_anew,
+            needs_counts: false,
+            is_final,
+            adds_mask: false,
+            unheld_column,
+        };
         assert_eq!(changes, [change]);
     }
 }
