@@ -19,10 +19,15 @@
 
 The notes are rows of `driftwood_export_rows` under the complement of the table's id. A new table would need grants for backups and spares, and followers would have to learn its name.
 
+## Checked
+
+The cases of the drift and of the take-over fail on `33facc9d`. In one run of 60 s, six edges took 1,252 writes of two rows each, and as many conflicting ones, through a split of 17 s and the kill of one of two exporters. PostgreSQL never showed half of a write or an earlier value, ended equal to the edges, and had no note left. The costs below are counted, and not timed.
+
 ## What it costs
 
 - For each written key, one more upsert, one read from an edge and one delete. Exporters of tallies alone do nothing more.
 - One connection to each edge after a pass in which rows were written, which is every few seconds.
+- An edge that falls silent just after a pass holds up the export once, for 2 s.
 - `--once` takes one more pass if a row differs, and waits 5 s in a split.
 
 ## Left

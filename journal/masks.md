@@ -36,6 +36,6 @@ A device now fetches a view again whenever the file that it follows needs values
 | **Keep the masks of all earlier files in the charter, and refuse a file that meets one** | Chosen. An edition that was once masked can never come back under another mask, even if no such application exists. |
 
 No stored record changed. A superseded file could already list the signatures of its views, and a mask is one more, under the view's name and edition with a space between. Earlier releases find no view of that name, and pass it on.
-A file that an earlier command has superseded lists none.
+A file that an earlier command has superseded lists none, so today's devices still check for themselves (`phone-keeps-a-masks-constants-after-an-earlier-commands-apply`).
 
 So a file that adds a mask still cannot be undone as it was (`file-that-adds-a-mask-cannot-be-undone`). The plan now warns of it, as of every other final change, and names the form that can be undone. To take the earlier file would give those applications a wrong answer.

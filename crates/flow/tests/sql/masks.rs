@@ -78,7 +78,7 @@ fn a_file_may_not_need_values_that_devices_hold_only_stand_ins_for() {
 #[test]
 fn the_plan_warns_of_just_the_masks_that_cannot_be_undone() {
     let plain = app("pay", "");
-    for (column, is_final) in [("CASE WHEN is_listed THEN pay END", true), ("pay * 2", false)] {
+    for (column, is_final) in [("CASE WHEN pay < 50 THEN pay END", true), ("pay * 2", false)] {
         let new = app(column, "");
         let changes = new.changes_from(&plain).unwrap();
         assert_eq!(changes.iter().any(|it| !it.cautions().is_empty()), is_final, "{column}");
