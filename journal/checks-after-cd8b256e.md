@@ -21,7 +21,7 @@ Eight were played, with edges that keep no ledger, long splits and every fault. 
 
 ## Recorded histories of `ad84f5a1`
 
-`faults/independent/rows --seed 90417` failed three times of three. One history has an insert that a rival replaced unseen, and that was never reported: that is not traced. In another the judge is wrong, since it holds each agreement against reports that were made later. It is not mended.
+`faults/independent/rows --seed 90417` failed three times of three. One history has an insert that a rival replaced unseen, and that was never reported: that is not traced. In another the judge is wrong, since it holds each agreement against reports that were made later. The judge is [mended](bugs/two-saves-hid-an-inserts-fate.md). With that and with lines, the seed passed two runs of two, with debug builds on two cores. The first history was not kept, so that lines cure it is only likely.
 Two histories of the other recorder had only known halves of calls, calls that were declined by the new rule, and one delete that a cut-off edge called safe, which probably changed nothing.
 The later fixes to masks, to "current" on a side of a split, and to devices' stores have had no attempt to break them.
 
