@@ -719,6 +719,7 @@ pub(super) fn answer(
         // Totals come with the last page of batches. Ahead of those they would look lost.
         let State { ledgers, tree, .. } = state;
         ledgers.show_all(tree);
+        tree.merge_kept();
         answer.totals = tree.differences(&ask.totals);
         answer.bounds = Bounds::beyond_tree(ledgers, tree);
         answer.ledgers = ledgers.answer(from, &ask.ledgers, tree, io);

@@ -347,7 +347,7 @@ impl Ledgers {
         };
         // One answer makes it safe, so the other mate may store it with whatever it stores next.
         if let Some(&mate) = mates.iter().rfind(|&&it| is_first && is_prompt(it)) {
-            io.links.press(mate);
+            io.links.press_for_batches(mate);
         }
         for &mate in mates {
             let offer = is_first.then(|| self.offer_to(mate, batch.clone()));
