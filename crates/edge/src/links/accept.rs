@@ -65,6 +65,7 @@ async fn serve(
         let check_peer = || links.directory.check(peer);
         return webhooks::exchange::answer(&mut stream, peer.seat, service, check_peer).await;
     }
+    links.calls.from(peer.seat).notify_waiters();
     let (reader, writer) = tokio::io::split(&mut stream);
     let outcome = tokio::select! {
         // Not one message is taken from a peer that is shut out.

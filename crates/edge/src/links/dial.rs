@@ -3,18 +3,22 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Arc, mpsc},
+    sync::{Arc, Mutex, mpsc},
     time::Duration,
 };
 
 use bytes::Bytes;
 use driftwood_dial::Names;
 use driftwood_protocol::{EdgeId, MemberRecord};
+use futures_util::future::OptionFuture;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
     runtime::Handle,
-    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    time::{Instant, sleep, timeout},
+    sync::{
+        Notify,
+        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    },
+    time::{Instant, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
@@ -54,6 +58,16 @@ struct Queued {
     header: Header,
     message: Bytes,
     _shares: (Share, Share),
+}
+
+/// Tells a dialler that is failing that its edge has just dialled this one, and so is back.
+#[derive(Default)]
+pub(crate) struct Calls(Mutex<BTreeMap<EdgeId, Arc<Notify>>>);
+
+impl Calls {
+    pub(super) fn from(&self, edge: EdgeId) -> Arc<Notify> {
+        self.0.lock().expect("nothing panics under this lock").entry(edge).or_default().clone()
+    }
 }
 
 /// Sends to one edge.
@@ -117,11 +131,15 @@ impl Letter {
 
 impl Dialler {
     async fn run(mut self) {
-        let mut backoff = BACKOFF_FIRST;
+        let (mut backoff, mut has_failed) = (BACKOFF_FIRST, false);
+        let call = self.links.calls.from(self.to);
         while let Some(first) = self.queue.recv().await {
             let began = Instant::now();
             // Boxed, so that the task of an idle link is small.
-            let Err(error) = Box::pin(self.connect_and_send(first)).await else { continue };
+            let sent = self.connect_and_send(first, has_failed.then_some(&*call));
+            let outcome = Box::pin(sent).await;
+            has_failed = outcome.is_err();
+            let Err(error) = outcome else { continue };
             _ = self.breaks.send(self.to);
             if began.elapsed() > PATIENCE + HEARTBEAT {
                 backoff = BACKOFF_FIRST;
@@ -133,16 +151,20 @@ impl Dialler {
             while self.queue.try_recv().is_ok() {
                 self.links.metrics.dropped_messages.inc();
             }
-            sleep(backoff).await;
+            _ = timeout(backoff, call.notified()).await;
             backoff = BACKOFF_MAX.min(2 * backoff);
         }
     }
 
-    /// Ends well only when the link has gone idle.
-    async fn connect_and_send(&mut self, first: Queued) -> io::Result<()> {
+    /// Ends well only when the link has gone idle. A `call` begins the handshakes again, once: TCP may be
+    /// seconds from its next try.
+    async fn connect_and_send(&mut self, first: Queued, call: Option<&Notify>) -> io::Result<()> {
         let (links, to) = (self.links.clone(), self.to);
         let member = links.directory.find(to).ok_or(io::ErrorKind::NotFound)?;
-        let stream = self.connect(&member).await;
+        let stream = tokio::select! {
+            stream = self.connect(&member) => stream,
+            Some(()) = OptionFuture::from(call.map(Notify::notified)) => self.connect(&member).await,
+        };
         let (stream, peer) = stream.inspect_err(|_| Names::shared().note_failure(&member.peer))?;
         links.directory.check(peer)?;
         let (reader, writer) = tokio::io::split(stream);

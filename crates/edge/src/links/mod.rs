@@ -17,7 +17,7 @@ mod seal_keys;
 use std::{io, sync::Arc, time::Duration};
 
 pub(crate) use accept::accept_links;
-pub(crate) use dial::{Letter, Outbox};
+pub(crate) use dial::{Calls, Letter, Outbox};
 pub(crate) use directory::Directory;
 use directory::Peer;
 use driftwood_protocol::{EdgeId, MemberRecord};
@@ -55,6 +55,7 @@ pub(crate) struct Links {
     pub network: Arc<dyn Network>,
     pub keyring: Arc<Keyring>,
     pub metrics: Arc<Metrics>,
+    pub calls: Calls,
 }
 
 impl Links {

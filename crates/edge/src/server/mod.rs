@@ -110,6 +110,7 @@ impl Server {
             network: network.clone(),
             keyring: keyring.clone(),
             metrics: metrics.clone(),
+            calls: Default::default(),
         });
         let service = Arc::new(Service {
             cluster: file.id,

@@ -326,7 +326,9 @@ impl Edge {
         let Self { identity, state, neighbours, catch_up, clients, .. } = self;
         let is_starting = may_be_stale && self.currency.is_starting(&self.links, now);
         // A crowd that waited here would be answered all at once, by an edge that has a backlog to take.
-        let is_behind = is_behind || is_starting && clients.has_a_crowd_waiting();
+        let has_just_joined = now < self.opened_at + SILENCE_MS
+            && neighbours.members.iter().any(|&member| self.links.is_heard(member, now));
+        let is_behind = is_behind || is_starting && clients.has_a_crowd_waiting(has_just_joined);
         // To wait a moment costs nothing, and is better than to make do.
         let has_just_lapsed = self.currency.has_just_lapsed(staleness, now);
         // Otherwise a new round would end that wait.

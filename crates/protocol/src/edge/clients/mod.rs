@@ -51,6 +51,8 @@ use crate::{
 const WAITING_MAX: usize = 4096;
 /// So many syncs that wait together are a crowd.
 const CROWD_SYNCS: usize = 100;
+/// The same at an edge that has just started beside others, which can serve them at once.
+const CROWD_AT_START_SYNCS: usize = 12;
 /// One flush builds about this much for devices. Others that are ready wait for the next.
 const REPLIES_BYTES_MAX: usize = 32 << 20;
 
@@ -80,6 +82,7 @@ pub(super) struct Clients {
     unapproved: Vec<Unapproved>,
     debts: Debts,
     has_ready: bool,
+    has_met_crowd_at_start: bool,
     /// How many more devices it may send elsewhere with a stale list.
     retries: usize,
     pub reflected: Reflected,
@@ -109,6 +112,7 @@ impl Clients {
             reflected: Reflected::default(),
             debts,
             has_ready: false,
+            has_met_crowd_at_start: false,
             retries: RETRIES_MAX,
         })
     }
@@ -208,8 +212,12 @@ impl Clients {
         self.retries > 0
     }
 
-    pub fn has_a_crowd_waiting(&self) -> bool {
-        self.waiting.iter().filter(|it| matches!(it.2, Open::Sync(_))).count() >= CROWD_SYNCS
+    /// An edge that `has_just_joined` its peers keeps no more syncs waiting once it has met a few together.
+    pub fn has_a_crowd_waiting(&mut self, has_just_joined: bool) -> bool {
+        let syncs = self.waiting.iter().filter(|it| matches!(it.2, Open::Sync(_))).count();
+        self.has_met_crowd_at_start |= syncs >= CROWD_AT_START_SYNCS;
+        self.has_met_crowd_at_start &= has_just_joined;
+        self.has_met_crowd_at_start || syncs >= CROWD_SYNCS
     }
 
     pub fn has_deadlines(&self) -> bool {

@@ -211,12 +211,16 @@ impl Ledgers {
         if self.is_left_from_last_run(id, io) {
             return Step::Wait(io.now + DETOUR_MS);
         }
-        let left_out = self.books.get(&id.ledger).and_then(|book| book.left_out());
+        // One that is left out is sent nothing, and one that is taking the book is busy with that.
+        let is_behind = |mate| {
+            let book = self.books.get(&id.ledger);
+            book.is_some_and(|it| it.left_out() == Some(mate) || it.behind().contains(&mate))
+        };
         let is_expected = |&&it: &&EdgeId| {
             io.now < quest.patient_until
                 && !holders.contains(&it)
                 && is_answering(it, io)
-                && left_out != Some(it)
+                && !is_behind(it)
         };
         let expected = mates.iter().filter(is_expected).count();
         let copies = copies_of(id, &self.layout, io.links).count();
