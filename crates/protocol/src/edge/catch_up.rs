@@ -737,6 +737,7 @@ fn totals_of_cells(tied: &[TiedCells], ask: &Ask, state: &mut State) -> Vec<(Nod
     let slots = tied.iter().flat_map(|it| tree.cells.resolve(&it.cells)).map(|(slot, _)| slot);
     let slots = Vec::from_iter(BTreeSet::from_iter(slots));
     ledgers.show_to_reader(&slots, tree);
+    tree.merge_kept();
     let mut totals = Vec::new();
     for &(node, _) in &ask.totals {
         if tree.has_node(node) {
