@@ -194,6 +194,13 @@ impl Replica {
         }
     }
 
+    /// The same for the keys from 0 on, which is quicker still if most of them rise. A count of 0 changes nothing.
+    pub fn raise_all_counts(&mut self, tally: RelationId, counts: &[u64]) {
+        for key in self.derived.tallies.raise_all_quietly(tally, counts) {
+            self.raise(tally, &(key as i64).into(), Level { up: counts[key], down: 0 });
+        }
+    }
+
     /// The level of one key of a tally.
     #[inline]
     pub fn level(&self, tally: RelationId, key: &Key) -> Level {

@@ -107,6 +107,30 @@ impl Slots {
         Some(before)
     }
 
+    /// The same for the keys from 0 on. Gives how many have risen from 0, and the keys that are left to raise.
+    pub fn raise_all_below_alarms(&mut self, counts: &[u64], least: u64) -> (u64, Vec<usize>) {
+        // Pages lie in the order in which they were made, so they come quicker if all are read first.
+        std::hint::black_box(self.pages.iter().step_by(4).fold(0, |all, slot| all | slot.up));
+        let (mut first_raises, mut left) = (0, Vec::new());
+        for (first, counts) in (0..).step_by(PAGE_SLOTS).zip(counts.chunks(PAGE_SLOTS)) {
+            let Some(slots) = self.place(first).and_then(|it| self.pages.get_mut(it..it + PAGE_SLOTS)) else {
+                left.extend((first..).zip(counts).filter(|it| *it.1 > 0).map(|it| it.0));
+                continue;
+            };
+            let slots = slots.iter_mut().zip(&mut self.margins[first..]);
+            for ((key, &count), (slot, slots_margin)) in (first..).zip(counts).zip(slots) {
+                if (count > slot.up) & ((count >= slot.alarm) | (slot.up < least)) {
+                    left.push(key);
+                    continue;
+                }
+                first_raises += u64::from((slot.up == 0) & (count != 0));
+                slot.up = slot.up.max(count);
+                *slots_margin = margin(slot.alarm.saturating_sub(slot.up));
+            }
+        }
+        (first_raises, left)
+    }
+
     /// The slot of `key`, a new one if need be.
     pub fn get_or_insert(&mut self, key: &Key) -> &mut Slot {
         if self.get(key).is_none() {

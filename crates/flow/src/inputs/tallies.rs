@@ -122,6 +122,18 @@ impl Tallies {
         })
     }
 
+    /// Raises the keys from 0 on to `counts`, and returns those that need more than a new number in their slots.
+    pub fn raise_all_quietly(&mut self, id: RelationId, counts: &[u64]) -> Vec<usize> {
+        let Some(tally) = self.get_mut(id) else { return Vec::new() };
+        if tally.kind == TallyKind::Set || !tally.downs.is_empty() {
+            return (0..counts.len()).filter(|&key| counts[key] > 0).collect();
+        }
+        let least = u64::from(tally.order.get().is_some());
+        let (first_raises, left) = tally.slots.raise_all_below_alarms(counts, least);
+        tally.present += first_raises;
+        left
+    }
+
     #[cold]
     fn raise_and_ring(&mut self, id: RelationId, key: &Key, level: Level) {
         if !self.has_closed(id, key)

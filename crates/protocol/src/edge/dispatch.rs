@@ -149,7 +149,7 @@ impl Edge {
             self.put_off.keep(from, envelope, now);
             return Ok(());
         }
-        let Envelope { era, mut message, resting, .. } = envelope;
+        let Envelope { era, message, resting, .. } = envelope;
         // What an earlier run had may have gone with its disk. And a retired edge takes no batch.
         if resting.as_ref().is_some_and(|it| it.run != self.links.run() || self.is_retired()) {
             *self.counts.events.entry("totals_without_their_batches_dropped").or_default() += 1;
@@ -184,11 +184,6 @@ impl Edge {
             &mut self.state;
         if let Some(resting) = resting {
             ledgers.bear_totals(from, &resting, tree, io)?;
-        }
-        if let Message::Report(report) = &mut message
-            && !self.reports.expand(from, report, io)
-        {
-            return Ok(());
         }
         match message {
             Message::Hello(hello) => {

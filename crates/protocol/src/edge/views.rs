@@ -133,9 +133,9 @@ impl Views {
             tree.risen.extend(&withheld.take());
         }
         if !tree.risen.is_empty() {
-            let (risen, unsafe_slots) = (tree.risen.take(), ledgers.withheld_slots());
+            let (mut risen, unsafe_slots) = (std::mem::take(&mut tree.risen), ledgers.withheld_slots());
             let safe_total = ledgers.safe_totals(tree);
-            tree.cells.raise(safe.replica_mut(), &risen, |slot| {
+            tree.raise_replica(safe.replica_mut(), &mut risen, &unsafe_slots, |slot| {
                 let mut total = tree.total_at(slot);
                 if unsafe_slots.contains(slot) {
                     total = safe_total(slot);
@@ -145,9 +145,13 @@ impl Views {
                 }
                 total.max(tree.safe_level(slot))
             });
+            drop(safe_total);
+            tree.risen = risen;
         }
-        let read = if shows_all { unread.take() } else { wanted };
-        tree.cells.raise(latest, &read, |slot| tree.shown_at(slot));
+        let mut for_reader = SlotSet::default();
+        for_reader.extend(if shows_all { &[] } else { &wanted });
+        let read = if shows_all { unread } else { &mut for_reader };
+        tree.raise_replica(latest, read, &SlotSet::default(), |slot| tree.shown_at(slot));
         safe.step();
         if shows_all || !alarmed.is_empty() {
             ledgers.review_headroom(safe);

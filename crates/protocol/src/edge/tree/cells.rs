@@ -10,8 +10,8 @@ use foldhash::{SharedSeed, fast::SeedableRandomState};
 
 use super::{
     ClosedSlots, Entries, Vector,
-    entries::{Names, each_marked},
-    vector::Counts,
+    entries::{DenseLane, Names, Unpacked, each_marked},
+    vector::{Counts, PAGE},
 };
 use crate::{
     Cell,
@@ -194,43 +194,39 @@ impl Cells {
         self.combines[slot as usize]
     }
 
-    /// Raises the cell of each of `slots` in `replica` to its `total`.
+    /// Whether every cell of a page is a sum.
     #[inline]
-    pub fn raise(&self, replica: &mut Replica, slots: &[Slot], mut total: impl FnMut(Slot) -> u64) {
-        let keys = || self.lanes_up().map(|(_, small_slots)| small_slots.len()).sum::<usize>();
-        if slots.len() <= self.len() / 8 || slots.len() <= keys() / 8 {
-            let totals = Vec::from_iter(slots.iter().map(|&slot| (slot, total(slot))));
-            return self.raise_listed(replica, &totals);
-        }
-        // The tree is in the order of the slots, and the replica in that of the keys. Each is read in
-        // its own order, and only this small vector between them out of order.
-        let (mut by_slot, mut rest) = (vec![0_u32; self.len()], Vec::new());
-        for &slot in slots {
-            let total = total(slot);
-            match u32::try_from(total) {
-                Ok(total) if self.short_names[slot as usize].is_short() => {
-                    by_slot[slot as usize] = total
-                }
-                _ => rest.push((slot, total)),
-            }
-        }
-        for (tally, small_slots) in self.lanes_up() {
-            for (first, some) in (0..).step_by(256).zip(small_slots.chunks(256)) {
-                // Whether a key has risen is a toss-up, so nothing branches on it.
-                let (mut counts, mut len) = ([(0, 0); 256], 0);
-                for (key, slot) in (first..).zip(some) {
-                    let total = *by_slot.get(slot.wrapping_sub(1) as usize).unwrap_or(&0);
-                    counts[len] = (key, total);
-                    len += usize::from(total > 0);
-                }
-                replica
-                    .raise_counts(tally, counts[..len].iter().map(|&(key, it)| (key, it.into())));
-            }
-        }
-        self.raise_listed(replica, &rest);
+    pub(super) fn are_sums(&self, page: u32) -> bool {
+        let combines = self.combines[page as usize * PAGE..].iter().take(PAGE);
+        combines.fold(true, |all, &it| all & (it == Combine::Sum))
     }
 
-    fn raise_listed(&self, replica: &mut Replica, totals: &[(Slot, u64)]) {
+    /// From so many slots on, a pass over all of them costs less than a look at each.
+    pub(super) fn many(&self) -> usize {
+        let keys = self.lanes().map(|(.., small_slots)| small_slots.len()).sum::<usize>();
+        PAGE.max(self.len().max(keys) / 8)
+    }
+
+    /// Raises each cell in `replica` to its total, unless that is 0.
+    ///
+    /// The tree is in the order of the slots, and the replica in that of the keys. Each is read in
+    /// its own order, and only `by_slot` out of order.
+    pub(super) fn raise_all(&self, replica: &mut Replica, by_slot: &[u64]) {
+        let total = |slot: Slot| by_slot.get(slot as usize).copied().unwrap_or(0);
+        let mut rest = self.others.clone();
+        for (tally, lane, small_slots) in self.lanes() {
+            let slots = small_slots.iter().map(|slot| slot.wrapping_sub(1));
+            match lane {
+                Lane::Up => replica.raise_all_counts(tally, &Vec::from_iter(slots.map(total))),
+                Lane::Down => rest.extend(slots),
+            }
+        }
+        let rest = rest.into_iter().map(|slot| (slot, total(slot))).filter(|it| it.1 > 0);
+        self.raise(replica, &Vec::from_iter(rest));
+    }
+
+    /// Raises the cell of each slot in `replica` to its total.
+    pub(super) fn raise(&self, replica: &mut Replica, totals: &[(Slot, u64)]) {
         let name = |slot: Slot| self.short_names[slot as usize];
         let kind = |&(slot, _): &(Slot, u64)| (name(slot).tally, name(slot).is_short());
         for run in totals.chunk_by(|a, b| kind(a) == kind(b)) {
@@ -245,9 +241,10 @@ impl Cells {
         }
     }
 
-    /// Each tally, with the slots of its small keys in the lane `Up`.
-    fn lanes_up(&self) -> impl Iterator<Item = (RelationId, &[Slot])> {
-        self.app.relations().map(|(tally, _)| (tally, self.small(tally, Lane::Up)))
+    /// Each lane that has small keys, with their slots.
+    fn lanes(&self) -> impl Iterator<Item = (RelationId, Lane, &[Slot])> {
+        let both = |(tally, _)| [Lane::Up, Lane::Down].map(|it| (tally, it, self.small(tally, it)));
+        self.app.relations().flat_map(both).filter(|it| !it.2.is_empty())
     }
 
     pub fn find(&self, cell: &Cell) -> Option<Slot> {
@@ -360,43 +357,23 @@ impl Cells {
 
     /// The number that `value` gives for each slot, zeros left out, in the order of the cells.
     pub fn entries(&mut self, value: impl Fn(Slot) -> u64) -> Entries {
+        self.unpacked(value).pack()
+    }
+
+    pub(super) fn unpacked(&mut self, value: impl Fn(Slot) -> u64) -> Unpacked {
         self.others.sort_by_key(|&slot| &self.cells[slot as usize]);
         let (mut cells, mut values) = (CellList::default(), Vec::new());
         for &slot in self.others.iter().filter(|&&slot| value(slot) > 0) {
             cells.push(self.cell(slot));
             values.push(value(slot));
         }
-        let mut entries = Entries::listed(&cells, &values);
-        for (tally, _) in self.app.relations() {
-            for lane in [Lane::Up, Lane::Down] {
-                let (bits, values) = mark(self.small(tally, lane), &value);
-                entries.push_marked(tally, lane, bits, &values);
-            }
-        }
-        entries
-    }
-
-    /// As [`Self::entries`], for the numbers at `slots` alone. Small keys cost only their own lookups.
-    pub fn entries_at(&mut self, slots: &[Slot], value: impl Fn(Slot) -> u64) -> Entries {
-        let mut marks = ByRelation::<Vec<u8>>::default();
-        for &slot in slots {
-            let name @ ShortName { tally, key } = self.short_names[slot as usize];
-            if !name.is_short() {
-                let mut chosen = Counts::zeros(self.len());
-                slots.iter().for_each(|&slot| chosen.set(slot, value(slot)));
-                return self.entries(|slot| chosen.get(slot));
-            }
-            let unmarked = || vec![0; self.small(tally, Lane::Up).len().div_ceil(8)];
-            marks.get_or_insert_with(tally, unmarked)[key as usize / 8] |=
-                u8::from(value(slot) > 0) << (key % 8);
-        }
-        let mut entries = Entries::default();
-        for (tally, small_slots) in self.lanes_up() {
-            let (bits, mut values) = (marks.get(tally).cloned().unwrap_or_default(), Vec::new());
-            each_marked(&bits, |key| values.push(value(small_slots[key as usize] - 1)));
-            entries.push_marked(tally, Lane::Up, bits, &values);
-        }
-        entries
+        let dense = |(tally, lane, small_slots): (_, _, &[Slot])| {
+            let number = |slot: &Slot| slot.checked_sub(1).map_or(0, &value);
+            let numbers = Vec::from_iter(small_slots.iter().map(number));
+            DenseLane { tally, lane, count: numbers.iter().filter(|it| **it > 0).count(), numbers }
+        };
+        let lanes = self.lanes().map(dense).filter(|it| it.count > 0).collect();
+        Unpacked { lanes, rest: Entries::listed(&cells, &values) }
     }
 
     /// As [`Self::entries`], for numbers that are listed. A few of them cost only their own sorting.
@@ -428,6 +405,30 @@ impl Cells {
             discarded.for_each(|(total, _)| *total = 0);
         }
         slots.into_iter().zip(totals)
+    }
+
+    /// The same for one lane, by slot.
+    pub(super) fn resolve_lane(&mut self, dense: &DenseLane) -> Vec<u64> {
+        let &DenseLane { tally, lane, ref numbers, .. } = dense;
+        let kind = Cell { tally, lane, key: 0.into() }.kind(&self.app);
+        let Some(kind) = kind.filter(|_| self.is_live(tally)) else { return Vec::new() };
+        let (most, known) = (kind.total_max(), self.small(tally, lane));
+        // A number for a key without a slot goes to a place in front of the first.
+        let (mut by_slot, mut unknown) = (vec![0; 1 + self.len()], 0);
+        for (&slot, &total) in known.iter().zip(numbers) {
+            by_slot[slot as usize] = if total <= most { total } else { 0 };
+            unknown |= if slot == 0 { total } else { 0 };
+        }
+        by_slot.remove(0);
+        let new_from = if unknown > 0 { 0 } else { known.len() };
+        for (key, &total) in numbers.iter().enumerate().skip(new_from) {
+            if (1..=most).contains(&total) && self.small(tally, lane).get(key).is_none_or(|&it| it == 0) {
+                let slot = self.slot(Cell { tally, lane, key: (key as i64).into() }, kind.combine());
+                by_slot.resize(self.len(), 0);
+                by_slot[slot as usize] = if Some(slot) == self.discarding { 0 } else { total };
+            }
+        }
+        by_slot
     }
 
     /// What [`Self::resolve`] gives, by slot.
@@ -475,23 +476,6 @@ fn put<T>(list: &mut Vec<T>, slot: Slot, item: T) {
     }
 }
 
-/// A bit for each key whose number is not zero, and those numbers. Whether one is zero is a toss-up
-/// in a storm, so nothing branches on it.
-fn mark(small_slots: &[Slot], value: impl Fn(Slot) -> u64) -> (Vec<u8>, Vec<u64>) {
-    let (mut values, mut count) = (vec![0; small_slots.len()], 0);
-    let byte = |eight: &[Slot]| {
-        eight.iter().enumerate().fold(0, |byte, (bit, slot)| {
-            let value = slot.checked_sub(1).map_or(0, &value);
-            values[count] = value;
-            count += usize::from(value > 0);
-            byte | u8::from(value > 0) << bit
-        })
-    };
-    let bits = small_slots.chunks(8).map(byte).collect();
-    values.truncate(count);
-    (bits, values)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -522,7 +506,11 @@ mod tests {
         for every in [1, 2, 19] {
             let total = |slot: Slot| (u64::from(slot) + 1) << (slot % 3 * 16);
             let (mut replica, all) = (Replica::new(app.clone()), 0..cells.len() as Slot);
-            cells.raise(&mut replica, &Vec::from_iter(all.clone().step_by(every as usize)), total);
+            let some = all.clone().map(|slot| (slot, u64::from(slot % every == 0) * total(slot)));
+            match every {
+                19 => cells.raise(&mut replica, &Vec::from_iter(some)),
+                _ => cells.raise_all(&mut replica, &Vec::from_iter(some.map(|it| it.1))),
+            }
             for slot in all {
                 let level = replica.level(cells.cell(slot).tally, &cells.cell(slot).key);
                 assert_eq!(level.up, u64::from(slot % every == 0) * total(slot));
@@ -531,21 +519,20 @@ mod tests {
     }
 
     #[test]
-    fn the_entries_at_some_slots_are_those_of_a_vector_without_the_others() {
-        let sql = "CREATE TABLE a (k BIGINT PRIMARY KEY, n COUNTER);
-                   CREATE TABLE b (k BIGINT PRIMARY KEY, n COUNTER);";
+    fn a_dense_lane_gives_what_its_packed_entries_do() {
+        let sql = "CREATE TABLE c (k INT PRIMARY KEY, n COUNTER); CREATE GROW ONLY SET s (k INT);";
         let app = Arc::new(App::from_sql(sql).unwrap());
         let mut cells = Cells::new(app.clone(), 0);
-        for key in (-1..700).rev() {
-            let tally = app.find(if key % 5 == 0 { "a" } else { "b" }).unwrap();
-            cells.slot(Cell { tally, lane: Lane::Up, key: key.into() }, Combine::Sum);
-        }
-        // The last slot has the one key that is not small.
-        for every in [1, 2, 3, 5, 99, 1000] {
-            let (slots, value) = ((0..701).step_by(every as usize), |slot| u64::from(slot % 7));
-            let some = cells.entries_at(&Vec::from_iter(slots), value);
-            let all = cells.entries(|slot| u64::from(slot.is_multiple_of(every)) * value(slot));
-            assert_eq!(crate::stored::encode(&some), crate::stored::encode(&all), "every {every}");
+        for (name, len, every) in [("c", 300, 7), ("s", 90, 2), ("c", 200, 2), ("c", 900, 1)] {
+            let number = |key: u64| u64::from(key.is_multiple_of(every)) << (key % 3 * 31 + key % 2);
+            let (tally, numbers) = (app.find(name).unwrap(), (0..len).map(number).collect());
+            let dense = DenseLane { tally, lane: Lane::Up, numbers, count: 1 };
+            let by_slot = (0..).zip(cells.resolve_lane(&dense)).filter(|it| it.1 > 0);
+            let entries = Unpacked { lanes: vec![dense], rest: Entries::default() }.pack();
+            let mut expected = Vec::from_iter(cells.resolve(&entries).filter(|it| it.1 > 0));
+            expected.sort_unstable();
+            assert!(!expected.is_empty());
+            assert_eq!(Vec::from_iter(by_slot), expected, "{len} of {name}");
         }
     }
 

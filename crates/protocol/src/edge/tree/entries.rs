@@ -26,6 +26,46 @@ pub(super) enum Names {
     },
 }
 
+/// The same while they are worked on, where many are of small integer keys.
+#[derive(Debug, Default)]
+pub(in crate::edge) struct Unpacked {
+    pub(super) lanes: Vec<DenseLane>,
+    pub(super) rest: Entries,
+}
+
+#[derive(Debug)]
+pub(super) struct DenseLane {
+    pub tally: RelationId,
+    pub lane: Lane,
+    /// By key, from 0. It is 0 for a key that is left out.
+    pub numbers: Vec<u64>,
+    /// How many are not 0.
+    pub count: usize,
+}
+
+impl From<Entries> for Unpacked {
+    fn from(rest: Entries) -> Self {
+        Self { lanes: Vec::new(), rest }
+    }
+}
+
+impl Unpacked {
+    pub fn pack(&self) -> Entries {
+        let mut entries = self.rest.clone();
+        self.lanes.iter().for_each(|it| entries.push_dense(it.tally, it.lane, &it.numbers));
+        entries
+    }
+
+    /// How many numbers it has, or a few more.
+    pub fn capacity(&self) -> usize {
+        self.rest.capacity() + self.lanes.iter().map(|it| it.count).sum::<usize>()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.rest.is_empty() && self.lanes.iter().all(|it| it.count == 0)
+    }
+}
+
 impl Entries {
     /// `values` has one number for each of `cells`.
     pub fn listed(cells: &CellList, mut values: &[u64]) -> Self {
@@ -36,14 +76,18 @@ impl Entries {
         Self(cells.groups().iter().map(run).collect())
     }
 
-    /// Adds a number for each key whose bit is set, in order, naming them in the shorter way.
-    pub(super) fn push_marked(
-        &mut self,
-        tally: RelationId,
-        lane: Lane,
-        bits: Vec<u8>,
-        values: &[u64],
-    ) {
+    /// Adds those of `numbers` that are not 0, by their places, naming them in the shorter way.
+    pub(super) fn push_dense(&mut self, tally: RelationId, lane: Lane, numbers: &[u64]) {
+        // Whether one is 0 is a toss-up in a storm, so nothing branches on it.
+        let (mut values, mut count) = (vec![0; numbers.len()], 0);
+        let byte = |eight: &[u64]| {
+            eight.iter().enumerate().fold(0, |byte, (bit, &number)| {
+                values[count] = number;
+                count += usize::from(number > 0);
+                byte | u8::from(number > 0) << bit
+            })
+        };
+        let (bits, values) = (Vec::from_iter(numbers.chunks(8).map(byte)), &values[..count]);
         let names = match values.len() {
             0 => return,
             count if count < bits.len() => Names::Listed(listed(tally, lane, &bits)),

@@ -127,7 +127,8 @@ impl Tree {
             *planned = hops.max(*planned);
         }
         levels.retain(|&(slot, level)| level > self.total_at(slot));
-        if self.raise(self.nodes.len() - 1, levels.iter().copied(), |_| {}) {
+        if self.raise(self.nodes.len() - 1, levels.iter().copied()) {
+            self.touched.clear();
             let risen = BTreeMap::from_iter(levels.iter().map(|it| (it.0, self.total_at(it.0))));
             let risen = self.cells.entries_of(risen.into_iter().collect());
             self.log(&[(self.shape.root(), risen)], disk);

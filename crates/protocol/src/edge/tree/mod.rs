@@ -17,6 +17,7 @@ mod floor;
 mod levels;
 mod numbers;
 mod overlay;
+mod raising;
 mod reports;
 mod rice;
 mod rises;
@@ -33,8 +34,8 @@ use std::collections::BTreeMap;
 pub(super) use ages::{Ages, Vouching};
 pub(super) use cells::{Cells, Slot};
 pub(super) use closing::ClosedSlots;
-use driftwood_flow::Combine;
 pub(crate) use entries::Entries;
+use entries::Unpacked;
 use levels::Flood;
 use overlay::Overlay;
 pub(super) use overlay::Scope;
@@ -67,7 +68,7 @@ pub(super) struct Tree {
     sum: u128,
     closed_sum: u128,
     /// What has been reported and not yet merged, by place.
-    waiting: Vec<(usize, Entries)>,
+    waiting: Vec<(usize, Unpacked)>,
     /// The slots at which merging has raised a node, since the floor was last met.
     touched: SlotSet,
     /// The slots at which the root or the overlay has risen since the views last emptied this.
@@ -138,9 +139,10 @@ impl Tree {
         self.shape = shape;
         self.lay_out(me);
         for (node, totals) in old {
-            self.raise(self.places[&self.shape.nearest(me, node)], totals.values.iter(), |_| {});
+            self.raise(self.places[&self.shape.nearest(me, node)], totals.values.iter());
         }
         self.climb();
+        self.touched.clear();
         // The floor may count a ledger that is now this edge's own.
         (self.floor, self.saving.is_floor_ahead) = Default::default();
         Self::erase(disk);
@@ -155,20 +157,20 @@ impl Tree {
 
     /// Raises totals that one of this edge's own ledgers has counted.
     pub fn count(&mut self, leaf: Node, totals: impl Iterator<Item = (Slot, u64)>) {
-        let mut slots = Vec::with_capacity(totals.size_hint().0);
-        self.raise(self.places[&leaf], totals, |slot| slots.push(slot));
+        self.raise(self.places[&leaf], totals);
         self.climb();
-        self.meet_floor(&slots);
+        self.meet_floor();
     }
 
     /// Merges another edge's totals now.
     pub fn hear(&mut self, heard: &[(Node, Entries)], disk: &mut dyn Storage) {
-        let known = heard.iter().filter_map(|(node, e)| Some((*self.places.get(node)?, e.clone())));
+        let known = heard.iter().filter_map(|(node, e)| Some((*self.places.get(node)?, e.clone().into())));
         self.merge_all(&Vec::from_iter(known), disk);
     }
 
     /// Merges another edge's totals at the next [`Self::settle`], or once every sibling has some.
-    pub fn hear_later(&mut self, node: Node, entries: Entries, disk: &mut dyn Storage) {
+    pub fn hear_later(&mut self, node: Node, entries: impl Into<Unpacked>, disk: &mut dyn Storage) {
+        let entries = entries.into();
         let place = self.places.get(&node).filter(|_| !entries.is_empty());
         self.waiting.extend(place.map(|&place| (place, entries)));
         if self.waiting.len() >= self.nodes.len() - self.path.len() - self.leaves.len() {
@@ -184,22 +186,27 @@ impl Tree {
         self.merge_all(&waiting, disk);
     }
 
-    fn merge_all(&mut self, heard: &[(usize, Entries)], disk: &mut dyn Storage) {
-        let mut news = Vec::new();
-        for &(place, ref entries) in heard {
-            if !self.merge(place, entries) {
-                continue;
+    fn merge_all(&mut self, heard: &[(usize, Unpacked)], disk: &mut dyn Storage) {
+        let (mut news, mut whole) = (Vec::new(), Vec::new());
+        for &(place, ref totals) in heard {
+            let mut has_risen = self.merge(place, &totals.rest);
+            for lane in &totals.lanes {
+                let by_slot = self.cells.resolve_lane(lane);
+                has_risen |= self.raise_all(place, &by_slot);
             }
-            if self.nodes[place].is_own {
-                self.save_node(place, disk);
-            } else {
-                news.push((self.node_at(place), entries.clone()));
+            // A record that has most of a node's totals may as well replace the one before.
+            let is_whole = self.nodes[place].is_own || 2 * totals.capacity() > self.cells.len().max(self.cells.many());
+            match has_risen {
+                true if is_whole => whole.push(place),
+                true => news.push((self.node_at(place), totals.pack())),
+                false => {}
             }
         }
-        let slots = self.touched.take();
-        if !slots.is_empty() {
+        if !self.touched.is_empty() {
+            whole.dedup();
+            whole.into_iter().for_each(|place| self.save_node(place, disk));
             self.climb();
-            self.meet_floor(&slots);
+            self.meet_floor();
             self.log(&news, disk);
         }
     }
@@ -210,51 +217,8 @@ impl Tree {
 
     /// Says whether any entry raised the node.
     fn merge(&mut self, place: usize, entries: &Entries) -> bool {
-        let (totals, mut touched) =
-            (self.cells.resolve(entries), std::mem::take(&mut self.touched));
-        let has_risen = self.raise(place, totals, |slot| touched.insert(slot));
-        self.touched = touched;
-        has_risen
-    }
-
-    /// Raises each parent to its children's sum. A level at a time, so that cache misses overlap.
-    fn climb(&mut self) {
-        for step in 0..self.path.len() {
-            let place = self.path[step];
-            let slots = self.nodes[place].unclimbed.take();
-            let sums = std::mem::take(&mut self.nodes[place].sums);
-            self.raise(place, slots.iter().map(|&slot| (slot, sums.get(slot))), |_| {});
-            self.nodes[place].sums = sums;
-        }
-    }
-
-    /// Raises one node and its parent's sums, and tells `note` of each slot that rose.
-    #[inline]
-    fn raise(
-        &mut self,
-        place: usize,
-        totals: impl Iterator<Item = (Slot, u64)>,
-        mut note: impl FnMut(Slot),
-    ) -> bool {
-        let (below, above) = self.nodes.split_at_mut(place + 1);
-        let node = &mut below[place];
-        let has_risen = match node.parent.map(|parent| &mut above[parent - place - 1]) {
-            Some(Totals { sums, unclimbed, .. }) => {
-                sums.warm(totals.size_hint().0);
-                node.raise(totals, self.tick, |slot, before, after| {
-                    pass_up(sums, self.cells.combine(slot), slot, before, after);
-                    unclimbed.insert(slot);
-                    note(slot);
-                })
-            }
-            None => node.raise(totals, self.tick, |slot, before, after| {
-                self.sum += u128::from(after - before);
-                self.risen.insert(slot);
-                note(slot);
-            }),
-        };
-        self.changes += u64::from(has_risen);
-        has_risen
+        let totals = self.cells.resolve(entries);
+        self.raise(place, totals)
     }
 
     /// What one of this edge's ledgers is known to have counted.
@@ -363,11 +327,4 @@ impl Tree {
     fn digests(&mut self, node: Node) -> &(Buckets, u64) {
         self.nodes[self.places[&node]].digests(&self.cells)
     }
-}
-
-/// Has a parent's `sums` follow a child that has risen.
-#[inline]
-fn pass_up(sums: &mut Counts, combine: Combine, slot: Slot, before: u64, after: u64) {
-    let amount = if combine == Combine::Sum { after - before } else { after };
-    sums.set(slot, combine.apply(sums.get(slot), amount));
 }

@@ -23,21 +23,28 @@ impl Numbers {
         let choice_of: [u8; 65] = std::array::from_fn(|length| {
             widths.partition_point(|&w| usize::from(w) < length) as u8
         });
-        let mut choices = Vec::with_capacity(numbers.len().div_ceil(4));
+        let mut choices = vec![0; numbers.len().div_ceil(4)];
         let mut bits = vec![0; bit_count / 8 + size_of::<u128>()];
-        let (mut at, mut open) = (0, 0_u128);
-        for four in numbers.chunks(4) {
-            let mut byte = 0;
+        let (mut at, mut open, mut open_bits) = (0, 0_u64, 0);
+        // The last byte is written again until it is full, so that nothing branches on that.
+        let mut push = |number: u64, width: u8| {
+            open |= number << open_bits;
+            *bits[at..].first_chunk_mut().expect("it has room to spare") = open.to_le_bytes();
+            let end = open_bits + u32::from(width);
+            (at, open, open_bits) = (at + end as usize / 8, open >> (end & !7), end % 8);
+        };
+        for (byte, four) in choices.iter_mut().zip(numbers.chunks(4)) {
             for (place, &number) in four.iter().enumerate() {
                 let choice = choice_of[length(number)] % 4;
-                byte |= choice << (2 * place);
-                open |= u128::from(number) << (at % 8);
-                bits[at / 8..][..size_of::<u128>()].copy_from_slice(&open.to_le_bytes());
-                let end = at + usize::from(widths[usize::from(choice)]);
-                open >>= 8 * (end / 8 - at / 8);
-                at = end;
+                *byte |= choice << (2 * place);
+                match widths[usize::from(choice)] {
+                    width @ ..=56 => push(number, width),
+                    width => {
+                        push(u64::from(number as u32), 32);
+                        push(number >> 32, width - 32);
+                    }
+                }
             }
-            choices.push(byte);
         }
         bits.truncate(bit_count.div_ceil(8));
         Self { widths, choices: choices.into(), bits: bits.into() }

@@ -360,7 +360,7 @@ impl Tree {
         // One node at a time: a parent that its child has raised has nothing of its own to store.
         for (place, totals) in by_place {
             let entries = self.cells.entries_of(totals.into_iter().collect());
-            self.merge_all(&[(place, entries)], disk);
+            self.merge_all(&[(place, entries.into())], disk);
         }
         self.overlay.bounds.clear();
         self.overlay.unreleased.clear();

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use driftwood_wire::edge::Feature;
 
 use super::{
-    Buckets, Entries, Node, Tree,
+    Buckets, Entries, Node, Tree, Unpacked,
     ages::Ages,
     deadlines::Deadlines,
     rises::{Frame, Model},
@@ -88,7 +88,7 @@ pub(in crate::edge) struct Report {
     /// The wave whose reports these totals all include, or 0.
     pub(super) wave: u64,
     pub entries: Entries,
-    /// If there is one, it travels in place of the entries, and [`Reports::expand`] restores them.
+    /// If there is one, it travels in place of the entries.
     pub(super) frame: Option<Frame>,
 }
 
@@ -356,40 +356,41 @@ impl Reports {
         self.watchers.insert((from, node), watcher);
     }
 
-    /// Restores the entries of a report that came as a frame. If it cannot, the report counts as lost.
-    pub fn expand(&mut self, from: EdgeId, report: &mut Report, io: &mut Io) -> bool {
+    /// The totals of a report. `None` if it came as a frame that cannot be read, and so counts as lost.
+    fn expand(&mut self, from: EdgeId, report: &Report, io: &mut Io) -> Option<Unpacked> {
         let is_news = self.watching.get(&(report.node, from)).is_some_and(|&(session, up_to)| {
             [report.session, io.links.session(from)] == [session; 2] && up_to < report.up_to
         });
         if is_news && report.frame.as_ref().is_none_or(Frame::is_first) {
             self.models.remove(&(report.node, from));
         }
-        let Some(frame) = &report.frame else { return true };
+        let Some(frame) = &report.frame else { return Some(report.entries.clone().into()) };
         if !is_news {
-            return false;
+            return None;
         }
         let model = self.models.entry((report.node, from)).or_default();
         if !model.is_followed_by(frame) {
             io.note("frames_out_of_turn");
-            return false;
+            return None;
         }
         let Some(entries) = model.decode(frame) else {
             io.note("messages_malformed");
             self.models.remove(&(report.node, from));
-            return false;
+            return None;
         };
         if frame.has_rises() {
             io.note("rises_received");
         }
-        report.entries = entries;
-        true
+        Some(entries)
     }
 
     pub fn on_report(&mut self, from: EdgeId, report: &Report, tree: &mut Tree, io: &mut Io) {
-        if !report.entries.is_empty() {
+        let Some(totals) = self.expand(from, report, io) else { return };
+        let count = totals.capacity();
+        if !totals.is_empty() {
             io.note("reports_with_totals");
         }
-        tree.hear_later(report.node, report.entries.clone(), io.disk);
+        tree.hear_later(report.node, totals, io.disk);
         if let Some((session, up_to)) = self.watching.get_mut(&(report.node, from))
             && [report.session, io.links.session(from)] == [*session; 2]
             && report.after <= *up_to
@@ -397,7 +398,7 @@ impl Reports {
             *up_to = report.up_to.max(*up_to);
             self.ages.on_report(from, report, io.now);
             self.waves.on_report(report.node, report.wave);
-            self.waves.count(report.entries.capacity());
+            self.waves.count(count);
         }
     }
 
@@ -512,7 +513,7 @@ impl Reports {
     /// Tells each of `edges` what has changed, if only that nothing has. Those that are equally far share one encoding.
     fn report(&mut self, node: Node, edges: &[EdgeId], tree: &mut Tree, io: &mut Io) {
         let followers = self.followers(node, edges, io);
-        let (mut changes, mut coded) = (BTreeMap::new(), None);
+        let (mut changes, mut packed, mut coded) = (BTreeMap::new(), BTreeMap::new(), None);
         let (wave, age_ms) =
             (self.waves.completed(node.level()), self.ages.age_ms(node, &tree.shape, io.now));
         let is_complete = self.ages.is_complete(node, &tree.shape);
@@ -524,7 +525,8 @@ impl Reports {
         }
         for &edge in edges {
             let watcher = self.watchers.get_mut(&(edge, node)).expect("it is due");
-            let (after, mut frame) = (watcher.sent.tick, None);
+            let (session, after) = (watcher.session, watcher.sent.tick);
+            let (mut entries, mut frame) = (Entries::default(), None);
             let changed = changes.entry(after).or_insert_with(|| {
                 let totals = &mut tree.nodes[*tree.places.get(&node)?];
                 totals.changed_since(after, tree.tick, &mut tree.cells)
@@ -538,11 +540,12 @@ impl Reports {
                     let (next, sent) =
                         coded.get_or_insert_with(|| stream.encode(changed, tree.tick));
                     (frame, watcher.sent) = (Some(next.clone()), *sent);
+                } else {
+                    entries = packed.entry(after).or_insert_with(|| changed.pack()).clone();
                 }
+                self.waves.count(changed.capacity());
             }
             watcher.wave = wave;
-            let (session, entries) = (watcher.session, changed.clone().unwrap_or_default());
-            self.waves.count(entries.capacity());
             let their_now = watcher.hello_sent_at.saturating_add(io.now - watcher.heard_at);
             let (up_to, as_of) = (watcher.sent.tick, their_now.saturating_sub(age_ms));
             let report =

@@ -2,6 +2,8 @@
 //!
 //! Invariant: any bytes are some numbers. Beyond the end there are zeros.
 
+use super::numbers::word_at;
+
 /// A high part of this much or more is written as this many zeros, a length, and the whole number.
 const ESCAPE: u32 = 16;
 const LENGTH_BITS: u32 = 6;
@@ -56,12 +58,13 @@ impl<'a> Reader<'a> {
 
     #[inline]
     pub fn read(&mut self, width: u8) -> u64 {
-        let word = super::numbers::word_at(self.bytes, self.at / 8) >> (self.at % 8);
-        let high = (word as u64).trailing_zeros();
+        let word = word_at(self.bytes, self.at / 8) as u64 >> (self.at % 8);
+        let high = word.trailing_zeros();
         if high < ESCAPE {
             self.at += high as usize + 1 + usize::from(width);
-            return u64::from(high) << width | word as u64 >> (high + 1) & ((1 << width) - 1);
+            return u64::from(high) << width | word >> (high + 1) & ((1 << width) - 1);
         }
+        let word = word_at(self.bytes, self.at / 8) >> (self.at % 8);
         let length = (word >> ESCAPE) as u32 % (1 << LENGTH_BITS) + 1;
         self.at += (ESCAPE + LENGTH_BITS + length) as usize;
         (word >> (ESCAPE + LENGTH_BITS) & ((1 << length) - 1)) as u64

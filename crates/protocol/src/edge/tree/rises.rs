@@ -20,10 +20,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     Entries,
-    entries::{Names, each_marked},
+    entries::{DenseLane, Names, Unpacked, each_marked},
     numbers::Numbers,
     rice::{Reader, WIDTH_MAX, Writer},
-    vector::Counts,
+    vector::{Counts, PAGE},
 };
 use crate::{
     cell::{Group, Keys, mix},
@@ -86,27 +86,20 @@ impl Frame {
 }
 
 impl Model {
-    pub fn encode(&mut self, entries: &Entries) -> Frame {
-        let (before, mut runs, mut plain) = (self.checksum, Vec::new(), Entries::default());
-        for (names, numbers) in &entries.0 {
-            if let &Names::Marked { tally, lane, ref bits } = names
-                && let Some(model) = self.lanes.get_mut(&(tally, lane))
-            {
-                let mut rises = vec![0; model.rates.len()];
-                let (mut plain_bits, mut plain_totals) = (vec![0; bits.len()], Vec::new());
-                each_total(bits, numbers, |key, total| match model.totals.get(key) {
-                    last @ 1.. if last < total => rises[key as usize] = total - last,
-                    _ => {
-                        plain_bits[key as usize / 8] |= 1 << (key % 8);
-                        plain_totals.push(total);
-                    }
-                });
-                runs.push(model.encode((tally, lane), &rises));
-                self.checksum = mix(self.checksum, model.apply(&rises));
-                plain.push_marked(tally, lane, plain_bits, &plain_totals);
-            } else {
-                plain.0.push((names.clone(), numbers.clone()));
-            }
+    pub fn encode(&mut self, totals: &Unpacked) -> Frame {
+        let (before, mut runs, mut plain) = (self.checksum, Vec::new(), totals.rest.clone());
+        for &DenseLane { tally, lane, ref numbers, count } in &totals.lanes {
+            // A run takes a bit or more for each key, risen or not.
+            let model = self.lanes.get_mut(&(tally, lane)).filter(|_| 8 * count >= numbers.len());
+            let Some(model) = model else {
+                plain.push_dense(tally, lane, numbers);
+                continue;
+            };
+            let (rises, rest) = model.split(numbers);
+            let (run, checksum) = model.encode((tally, lane), &rises);
+            runs.push(run);
+            self.checksum = mix(self.checksum, checksum);
+            plain.push_dense(tally, lane, &rest);
         }
         self.learn(&plain);
         Frame { before, after: self.checksum, runs, plain }
@@ -118,18 +111,17 @@ impl Model {
     }
 
     /// The totals of the next frame. After `None` the model is of no more use.
-    pub fn decode(&mut self, frame: &Frame) -> Option<Entries> {
-        let (mut entries, mut keys_left) = (frame.plain.clone(), self.keys);
+    pub fn decode(&mut self, frame: &Frame) -> Option<Unpacked> {
+        let (mut totals, mut keys_left) = (Unpacked::from(frame.plain.clone()), self.keys);
         for run in &frame.runs {
             let model = self.lanes.get_mut(&run.lane)?;
             keys_left = keys_left.checked_sub(model.rates.len())?;
-            let rises = model.decode(run)?;
-            self.checksum = mix(self.checksum, model.apply(&rises));
-            let (bits, totals) = model.risen(rises);
-            entries.push_marked(run.lane.0, run.lane.1, bits, &totals);
+            let (risen, checksum) = model.decode(run)?;
+            self.checksum = mix(self.checksum, checksum);
+            totals.lanes.push(risen);
         }
         self.learn(&frame.plain);
-        (self.checksum == frame.after).then_some(entries)
+        (self.checksum == frame.after).then_some(totals)
     }
 
     /// Takes in the totals that went as they are. Only a dense run begins or widens a lane.
@@ -167,31 +159,78 @@ impl LaneModel {
         }
     }
 
-    /// Each key that takes a code, and the guess of its rise.
-    #[inline]
-    fn guesses(&self, scale: f32) -> impl Iterator<Item = (usize, u32)> {
-        let known =
-            self.rates.iter().enumerate().filter(|&(key, _)| self.totals.get(key as u32) > 0);
-        known.map(move |(key, &rate)| (key, (widen(rate) * scale + 0.25) as u32))
+    /// The rise of each key, and the totals that are no rises of a known one. The second is empty if there are none.
+    fn split(&self, totals: &[u64]) -> (Vec<u64>, Vec<u64>) {
+        let (mut rises, mut rest) = (vec![0; self.rates.len().max(totals.len())], Vec::new());
+        for (page, (rises, some)) in rises.chunks_mut(PAGE).zip(totals.chunks(PAGE)).enumerate() {
+            let last = self.totals.page(page as u32);
+            for (at, ((rise, &total), last)) in rises.iter_mut().zip(some).zip(last).enumerate() {
+                let is_rise = (0 < last) & (last < total);
+                *rise = select_unpredictable(is_rise, total.wrapping_sub(last), 0);
+                if !is_rise & (total > 0) {
+                    rest.resize(totals.len(), 0);
+                    rest[page * PAGE + at] = total;
+                }
+            }
+        }
+        rises.truncate(self.rates.len());
+        (rises, rest)
     }
 
-    fn encode(&self, lane: (RelationId, Lane), rises: &[u64]) -> Run {
+    /// Adds a rise to each key, and returns a checksum of the totals. `rise_of` is asked about each key that
+    /// takes a code, in order, with the guess of its rise. `rose` is given each page's rises and new totals.
+    #[inline]
+    fn advance(
+        &mut self,
+        scale: f32,
+        mut rise_of: impl FnMut(usize, u32) -> u64,
+        mut rose: impl FnMut(&[u64], &[u64]),
+    ) -> u64 {
+        let mut checksum = 0_u64;
+        for (page, rates) in self.rates.chunks_mut(PAGE).enumerate() {
+            let (mut totals, mut rises) = (self.totals.page(page as u32), [0; PAGE]);
+            let keys = totals.iter_mut().zip(&mut rises).zip(&*rates).enumerate();
+            for (at, ((total, rise), &rate)) in keys {
+                if *total > 0 {
+                    *rise = rise_of(page * PAGE + at, (widen(rate) * scale + 0.25) as u32);
+                    *total = total.saturating_add(*rise);
+                }
+                checksum = (checksum.rotate_left(23) ^ *total).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            }
+            let capped = rises.map(|rise| rise.min(i32::MAX as u64) as i32);
+            for (rate, rise) in rates.iter_mut().zip(capped) {
+                // The small constant keeps a rate from decaying into subnormal numbers, which are slow.
+                *rate = ((widen(*rate) * DECAY + rise as f32 + 1e-6).to_bits() >> 16) as u16;
+            }
+            self.totals.set_page(page as u32, &totals);
+            rose(&rises[..rates.len()], &totals[..rates.len()]);
+        }
+        checksum
+    }
+
+    fn encode(&mut self, lane: (RelationId, Lane), rises: &[u64]) -> (Run, u64) {
         let scale = self.scale(rises);
-        let error = |(key, guess): (usize, u32)| (class(guess), fold(rises[key], guess.into()));
-        let errors = Vec::from_iter(self.guesses(scale).map(error));
+        let (mut classes, mut errors) = (vec![0_u8; rises.len()], vec![0; rises.len()]);
         // A width follows the mean length of its errors, which a few wild ones hardly move.
-        let (mut counts, mut lengths) = ([0_u32; CLASSES], [0_u32; CLASSES]);
-        for &(class, error) in &errors {
+        let (mut counts, mut lengths, mut coded) = ([0_u32; CLASSES], [0_u32; CLASSES], 0);
+        let rise_of = |key: usize, guess: u32| {
+            let (class, error) = (class(guess), fold(rises[key], guess.into()));
+            (classes[coded], errors[coded]) = (class as u8, error);
+            coded += 1;
             counts[class] += 1;
             lengths[class] += u64::BITS - error.leading_zeros();
-        }
+            rises[key]
+        };
+        let checksum = self.advance(scale, rise_of, |_, _| {});
         let width = |(count, length): (u32, u32)| {
             (length.saturating_sub(count / 4) / count.max(1)).min(WIDTH_MAX.into()) as u8
         };
         let widths = Vec::from_iter(counts.into_iter().zip(lengths).map(width));
         let mut codes = Writer::default();
-        errors.into_iter().for_each(|(class, error)| codes.write(error, widths[class]));
-        Run { lane, scale, widths, codes: codes.finish().into() }
+        for (&class, &error) in classes[..coded].iter().zip(&errors) {
+            codes.write(error, widths[usize::from(class)]);
+        }
+        (Run { lane, scale, widths, codes: codes.finish().into() }, checksum)
     }
 
     /// The median ratio of rises to rates among some parts of the keys, so that no one key decides it.
@@ -206,41 +245,18 @@ impl LaneModel {
         ratios[ratios.len() / 2]
     }
 
-    fn decode(&self, run: &Run) -> Option<Vec<u64>> {
+    /// The totals of the keys that have risen, and the checksum.
+    fn decode(&mut self, run: &Run) -> Option<(DenseLane, u64)> {
         let widths = <[u8; CLASSES]>::try_from(&*run.widths).ok()?.map(|it| it.min(WIDTH_MAX));
-        let (mut rises, mut codes) = (vec![0; self.rates.len()], Reader::new(&run.codes));
-        for (key, guess) in self.guesses(run.scale) {
-            rises[key] = unfold(codes.read(widths[class(guess)]), guess.into());
-        }
-        Some(rises)
-    }
-
-    /// Adds a rise to each key, and returns a checksum of the totals.
-    fn apply(&mut self, rises: &[u64]) -> u64 {
-        for (rate, &rise) in self.rates.iter_mut().zip(rises) {
-            // The small constant keeps a rate from decaying into subnormal numbers, which are slow.
-            let sum = widen(*rate) * DECAY + rise.min(i32::MAX as u64) as i32 as f32 + 1e-6;
-            *rate = (sum.to_bits() >> 16) as u16;
-        }
-        (0..).zip(rises).fold(0_u64, |checksum, (key, &rise)| {
-            let total = self.totals.get(key).saturating_add(rise);
-            self.totals.set(key, total);
-            (checksum.rotate_left(23) ^ total).wrapping_mul(0x9e37_79b9_7f4a_7c15)
-        })
-    }
-
-    /// A bit for each key that has risen, and the totals of those keys.
-    fn risen(&self, mut rises: Vec<u64>) -> (Vec<u8>, Vec<u64>) {
-        let (mut bits, mut count) = (vec![0; rises.len() / 8], 0);
-        // The totals take the place of the rises. Whether a key has risen is a toss-up, so nothing branches.
-        for key in 0..rises.len() {
-            let has_risen = rises[key] > 0;
-            bits[key / 8] |= u8::from(has_risen) << (key % 8);
-            rises[count] = self.totals.get(key as u32);
-            count += usize::from(has_risen);
-        }
-        rises.truncate(count);
-        (bits, rises)
+        let (mut numbers, mut count) = (Vec::with_capacity(self.rates.len()), 0);
+        let mut codes = Reader::new(&run.codes);
+        let rise_of = |_, guess: u32| unfold(codes.read(widths[class(guess)]), guess.into());
+        let checksum = self.advance(run.scale, rise_of, |rises, totals| {
+            count += rises.iter().filter(|&&rise| rise > 0).count();
+            let if_risen = |(&rise, &total): (&u64, &u64)| select_unpredictable(rise > 0, total, 0);
+            numbers.extend(rises.iter().zip(totals).map(if_risen));
+        });
+        Some((DenseLane { tally: run.lane.0, lane: run.lane.1, numbers, count }, checksum))
     }
 }
 
@@ -286,13 +302,10 @@ mod tests {
     }
 
     /// The totals that are not 0, by key.
-    fn report(totals: &[u64]) -> Entries {
-        let byte =
-            |eight: &[u64]| eight.iter().rev().fold(0, |all, &it| all << 1 | u8::from(it > 0));
-        let sent = Vec::from_iter(totals.iter().copied().filter(|&it| it > 0));
-        let (mut entries, bits) = (Entries::default(), totals.chunks(8).map(byte).collect());
-        entries.push_marked(app().find("c").unwrap(), Lane::Up, bits, &sent);
-        entries
+    fn report(totals: &[u64]) -> Unpacked {
+        let (tally, count) = (app().find("c").unwrap(), totals.iter().filter(|it| **it > 0).count());
+        let lane = DenseLane { tally, lane: Lane::Up, numbers: totals.to_vec(), count };
+        Unpacked { lanes: vec![lane], rest: Entries::default() }
     }
 
     fn totals() -> impl Strategy<Value = Vec<u64>> {
@@ -311,7 +324,7 @@ mod tests {
                 }
                 let sent = report(&totals);
                 let received = receiver.decode(&sender.encode(&sent)).unwrap();
-                let [sent, received] = [sent, received].map(|it| BTreeMap::from_iter(cells.resolve(&it)));
+                let [sent, received] = [sent, received].map(|it| BTreeMap::from_iter(cells.resolve(&it.pack())));
                 prop_assert_eq!(sent, received);
             }
         }
@@ -324,7 +337,7 @@ mod tests {
             let (lane, widths) = (frame.runs[0].lane, vec![width; CLASSES]);
             frame.runs[0] = Run { lane, scale, widths, codes: codes.into() };
             if let Some(entries) = receiver.decode(&frame) {
-                prop_assert!(Cells::new(app().into(), 0).resolve(&entries).all(|it| it.1 == 9));
+                prop_assert!(Cells::new(app().into(), 0).resolve(&entries.pack()).all(|it| it.1 == 9));
             }
         }
     }

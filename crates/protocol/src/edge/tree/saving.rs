@@ -5,7 +5,8 @@
 //! reads from going backward too. But if it outlived a ledger, no sibling would ever
 //! come to it again, and it would hide later counts. What the edge's own ledgers count is in their books.
 //!
-//! Cost: each report that has news is written as it came, in a commit that reads need anyway.
+//! Cost: each report that has news is written, in a commit that reads need anyway. One that has most of a
+//! node's totals replaces its record, and any other is logged as it came.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -14,7 +15,7 @@ use driftwood_flow::Combine;
 use super::{Entries, Node, Slot, Tree};
 use crate::{EdgeId, LedgerId, OpenError, Storage, Tuning, storage::Space, stored};
 
-/// The log is emptied when it is so many hundredths as long as the records that replaced it last. All
+/// The log is emptied when it is so many hundredths as long as the nodes' records. All
 /// edges' logs fill alike, so the seat chooses. Otherwise all would be slow at the same moment.
 const GROWTH: Range<usize> = 400..600;
 
@@ -27,8 +28,8 @@ pub(super) struct Saving {
     log_bytes: usize,
     least_bytes: usize,
     growth: usize,
-    /// What it took to empty the log last time.
-    checkpoint_bytes: usize,
+    /// What the log began with.
+    carried_over_bytes: usize,
     /// The [floor](super::floor) was above the siblings at the start.
     pub is_floor_ahead: bool,
 }
@@ -47,7 +48,7 @@ impl Tree {
             if let Some(&place) = self.places.get(&node) {
                 self.merge(place, &entries);
                 self.nodes[place].is_unsaved = false;
-                self.saving.checkpoint_bytes += record.len();
+                self.nodes[place].stored_bytes = record.len();
             }
             Some(())
         })?;
@@ -62,17 +63,18 @@ impl Tree {
             self.saving.log_bytes += record.len();
             Some(())
         })?;
-        self.touched.take();
         let slots = Vec::from_iter(0..self.cells.len() as Slot);
         self.climb();
         self.saving.is_floor_ahead = slots.iter().any(|&it| self.floor.get(it) > self.others(it));
-        self.meet_floor(&slots);
+        self.touched.extend(&slots);
+        self.meet_floor();
         Ok(())
     }
 
     /// Stores what has just raised some siblings.
     pub(super) fn log(&mut self, heard: &[Heard], disk: &mut dyn Storage) {
-        let Saving { log_bytes, least_bytes, checkpoint_bytes, growth, .. } = self.saving;
+        let Saving { log_bytes, least_bytes, carried_over_bytes, growth, .. } = self.saving;
+        let checkpoint_bytes = carried_over_bytes + self.nodes.iter().map(|it| it.stored_bytes).sum::<usize>();
         if log_bytes <= least_bytes.max(growth * checkpoint_bytes / 100) {
             return self.append(heard, disk);
         }
@@ -97,21 +99,22 @@ impl Tree {
 
     /// Stores the nodes at `places`, and begins a new log.
     fn checkpoint(&mut self, places: Vec<usize>, disk: &mut dyn Storage) {
-        let node_bytes: usize = places.into_iter().map(|place| self.save_node(place, disk)).sum();
+        places.into_iter().for_each(|place| self.save_node(place, disk));
         disk.delete_prefix(&Space::Heard.key(&[]));
         (self.saving.records, self.saving.log_bytes) = (0, 0);
         let carried_over = Vec::from_iter(self.heard_levels());
         self.append(&carried_over, disk);
-        self.saving.checkpoint_bytes = node_bytes + self.saving.log_bytes;
+        self.saving.carried_over_bytes = self.saving.log_bytes;
     }
 
-    /// Raises the root to the floor and this edge's ledgers together.
-    pub(super) fn meet_floor(&mut self, slots: &[Slot]) {
-        if !self.saving.is_floor_ahead {
-            return;
+    /// Raises the root to the floor and this edge's ledgers together, wherever a node has risen.
+    pub(super) fn meet_floor(&mut self) {
+        if self.saving.is_floor_ahead {
+            let slots = self.touched.take().into_iter();
+            let totals = Vec::from_iter(slots.map(|slot| (slot, self.on_floor(slot))));
+            self.raise(self.nodes.len() - 1, totals.into_iter());
         }
-        let totals = Vec::from_iter(slots.iter().map(|&slot| (slot, self.on_floor(slot))));
-        self.raise(self.nodes.len() - 1, totals.into_iter(), |_| {});
+        self.touched.clear();
     }
 
     /// The floor and this edge's ledgers together.
@@ -166,14 +169,12 @@ impl Tree {
         self.checkpoint(Vec::from_iter(0..self.nodes.len()), disk);
     }
 
-    /// Returns how many bytes that took.
-    pub(super) fn save_node(&mut self, place: usize, disk: &mut dyn Storage) -> usize {
+    pub(super) fn save_node(&mut self, place: usize, disk: &mut dyn Storage) {
         let node = self.node_at(place);
         let totals = &mut self.nodes[place];
         totals.values.warm(usize::MAX);
         let entries = self.cells.entries(|slot| totals.values.get(slot));
-        totals.is_unsaved = false;
-        Self::store(node, &entries, disk)
+        (totals.is_unsaved, totals.stored_bytes) = (false, Self::store(node, &entries, disk));
     }
 
     /// Writes one node's record, and returns its length.

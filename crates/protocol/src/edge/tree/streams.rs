@@ -5,7 +5,7 @@
 //! again and takes it in. So a bad link costs the other watchers no more than it costs its own.
 
 use super::{
-    Entries,
+    entries::Unpacked,
     rises::{Frame, Model},
 };
 
@@ -50,7 +50,7 @@ impl Stream {
     }
 
     /// Codes the changes up to `tick`, and gives the position of a watcher that has been sent them.
-    pub fn encode(&mut self, changes: &Entries, tick: u32) -> (Frame, Position) {
+    pub fn encode(&mut self, changes: &Unpacked, tick: u32) -> (Frame, Position) {
         let frame = self.model.encode(changes);
         self.next = Position { tick, model: frame.after };
         (frame, self.next)

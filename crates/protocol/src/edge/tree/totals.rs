@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Cells, ClosedSlots, Entries, Slot, SlotSet, Vector, vector::Counts};
+use super::{Cells, ClosedSlots, Entries, Slot, SlotSet, Unpacked, Vector, vector::{Counts, PAGE, Page, slots_of}};
 use crate::cell::mix;
 
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub(super) struct Totals {
     /// The slots at which `sums` has risen since `values` last followed it.
     pub unclimbed: SlotSet,
     pub is_unsaved: bool,
+    /// The length of its record.
+    pub stored_bytes: usize,
     changed_at: Vector<u32>,
     /// The first tick of which `changed_at` knows. Most nodes are never reported, and have none.
     followed_from: Option<u32>,
@@ -106,12 +108,7 @@ impl Totals {
                 if is_followed {
                     *self.changed_at.entry(slot) = tick;
                 }
-                if self.digests.is_some() {
-                    self.undigested.push(Rise { slot, before, after });
-                    if self.undigested.len() > UNDIGESTED_MAX {
-                        (self.digests, self.undigested) = Default::default();
-                    }
-                }
+                self.note_rise(Rise { slot, before, after });
                 has_risen = true;
                 rose(slot, before, after);
             }
@@ -120,6 +117,44 @@ impl Totals {
             (self.last_changed_at, self.is_unsaved) = (tick, true);
         }
         has_risen
+    }
+
+    /// The same for a whole page, whose `totals` become what it now has. Gives those from before,
+    /// and a bit for each that has risen.
+    #[inline]
+    pub fn raise_page(&mut self, page: u32, totals: &mut Page, tick: u32) -> (Page, u64) {
+        let (before, mut bits) = (self.values.page(page), 0);
+        for (total, &before) in totals.iter_mut().zip(&before).rev() {
+            bits = bits << 1 | u64::from(*total > before);
+            *total = before.max(*total);
+        }
+        if bits == 0 {
+            return (before, 0);
+        }
+        self.values.set_page(page, totals);
+        if self.followed_from.is_some() {
+            for (at, changed_at) in self.changed_at.page_mut(page).iter_mut().enumerate() {
+                *changed_at = std::hint::select_unpredictable(bits >> at & 1 == 1, tick, *changed_at);
+            }
+        }
+        if self.digests.is_some() {
+            for slot in slots_of(page, bits) {
+                let at = slot as usize % PAGE;
+                self.note_rise(Rise { slot, before: before[at], after: totals[at] });
+            }
+        }
+        (self.last_changed_at, self.is_unsaved) = (tick, true);
+        (before, bits)
+    }
+
+    #[inline]
+    fn note_rise(&mut self, rise: Rise) {
+        if self.digests.is_some() {
+            self.undigested.push(rise);
+            if self.undigested.len() > UNDIGESTED_MAX {
+                (self.digests, self.undigested) = Default::default();
+            }
+        }
     }
 
     pub fn forget(&mut self, closed: &ClosedSlots) {
@@ -134,15 +169,20 @@ impl Totals {
     }
 
     /// At least the totals that have changed after `tick`, if any have.
-    pub fn changed_since(&mut self, tick: u32, now: u32, cells: &mut Cells) -> Option<Entries> {
+    pub fn changed_since(&mut self, tick: u32, now: u32, cells: &mut Cells) -> Option<Unpacked> {
         let is_unknown = self.follow(now) - 1 > tick;
         (self.last_changed_at > tick).then(|| {
-            if is_unknown {
-                return cells.entries(|slot| self.values.get(slot));
+            let changed = self.changed_at.iter().filter(|it| it.1 > tick).map(|it| it.0);
+            let few = Vec::from_iter(changed.take(cells.len() / 64 + 1));
+            if !is_unknown && few.len() <= cells.len() / 64 {
+                let totals = few.into_iter().map(|slot| (slot, self.values.get(slot)));
+                return cells.entries_of(totals.filter(|it| it.1 > 0).collect()).into();
             }
-            let slots = self.changed_at.slots_where(|at| at > tick);
-            self.values.warm(slots.len());
-            cells.entries_at(&slots, |slot| self.values.get(slot))
+            self.values.warm(usize::MAX);
+            self.changed_at.warm(usize::MAX);
+            cells.unpacked(|slot| {
+                u64::from(is_unknown | (self.changed_at.get(slot) > tick)) * self.values.get(slot)
+            })
         })
     }
 

@@ -2,6 +2,12 @@
 
 use super::{ClosedSlots, Slot};
 
+/// Slots are worked on in *pages* of this many, wherever most of them change. A [`SlotSet`] has a word for each.
+pub(super) const PAGE: usize = 64;
+
+/// The numbers of one page.
+pub(super) type Page = [u64; PAGE];
+
 /// A number for each slot, zero until it is written.
 #[derive(Clone, Debug, Default)]
 pub(in crate::edge) struct Vector<T>(Vec<T>);
@@ -59,18 +65,20 @@ impl<T: Copy + Default> Vector<T> {
         }
     }
 
-    /// The slots whose numbers pass `test`. Whether one does is a toss-up in a storm, so nothing branches on it.
-    pub fn slots_where(&self, test: impl Fn(T) -> bool) -> Vec<Slot> {
-        let mut slots = Vec::new();
-        for (first, some) in (0..).step_by(256).zip(self.0.chunks(256)) {
-            let (mut passed, mut len) = ([0; 256], 0);
-            for (slot, &number) in (first..).zip(some) {
-                passed[len % 256] = slot;
-                len += usize::from(test(number));
-            }
-            slots.extend_from_slice(&passed[..len]);
-        }
-        slots
+    #[inline]
+    fn page(&self, page: u32) -> [T; PAGE] {
+        let rest = self.0.get(page as usize * PAGE..).unwrap_or_default();
+        rest.first_chunk().copied().unwrap_or_else(|| {
+            let mut numbers = [T::default(); PAGE];
+            numbers[..rest.len()].copy_from_slice(rest);
+            numbers
+        })
+    }
+
+    #[inline]
+    pub(super) fn page_mut(&mut self, page: u32) -> &mut [T] {
+        let first = page as usize * PAGE;
+        &mut self.up_to((first + PAGE - 1) as Slot)[first..][..PAGE]
     }
 
     pub fn as_slice(&self) -> &[T] {
@@ -100,6 +108,22 @@ impl Counts {
     #[inline]
     pub fn get(&self, slot: Slot) -> u64 {
         u64::from(self.high.get(slot)) << 32 | u64::from(self.low.get(slot))
+    }
+
+    #[inline]
+    pub fn page(&self, page: u32) -> Page {
+        let (low, high) = (self.low.page(page), self.high.page(page));
+        std::array::from_fn(|at| u64::from(high[at]) << 32 | u64::from(low[at]))
+    }
+
+    /// No count may be less than it was.
+    #[inline]
+    pub fn set_page(&mut self, page: u32, counts: &Page) {
+        self.low.page_mut(page).iter_mut().zip(counts).for_each(|(low, &it)| *low = it as u32);
+        if counts.iter().fold(0, |all, it| all | it) >> 32 != 0 {
+            let highs = self.high.page_mut(page).iter_mut();
+            highs.zip(counts).for_each(|(high, it)| *high = (it >> 32) as u32);
+        }
     }
 
     pub fn warm(&self, uses: usize) {
@@ -160,9 +184,9 @@ impl SlotSet {
         other.used.iter().for_each(|&place| self.set_bits(place, other.bits.get(place)));
     }
 
-    /// Whether a slot is new is a toss-up in a storm, so nothing branches on that.
+    /// Adds at least one slot of a page. Whether one is new is a toss-up in a storm, so nothing branches on that.
     #[inline]
-    fn set_bits(&mut self, place: u32, bits: u64) {
+    pub(super) fn set_bits(&mut self, place: u32, bits: u64) {
         let word = self.bits.entry(place);
         if *word == 0 {
             self.used.push(place);
@@ -170,20 +194,36 @@ impl SlotSet {
         *word |= bits;
     }
 
+    pub fn clear(&mut self) {
+        self.used.drain(..).for_each(|place| *self.bits.entry(place) = 0);
+    }
+
     /// Empties the set. The slots come out in order, so that what follows reads memory in order.
     pub fn take(&mut self) -> Vec<Slot> {
         let mut slots = Vec::with_capacity(self.len_up_to(usize::MAX));
-        self.used.sort_unstable();
-        for place in self.used.drain(..) {
-            let mut word = std::mem::take(self.bits.entry(place));
-            slots.extend((0..word.count_ones()).map(|_| {
-                let slot = 64 * place + word.trailing_zeros();
-                word &= word - 1;
-                slot
-            }));
-        }
+        self.take_pages().for_each(|(page, bits)| slots.extend(slots_of(page, bits)));
         slots
     }
+
+    /// The same by pages, each with a bit for each of its slots that was in the set.
+    pub(super) fn take_pages(&mut self) -> impl Iterator<Item = (u32, u64)> {
+        self.used.sort_unstable();
+        self.used.drain(..).map(|place| (place, std::mem::take(self.bits.entry(place))))
+    }
+
+    pub(super) fn bits_of(&self, page: u32) -> u64 {
+        self.bits.get(page)
+    }
+}
+
+/// The slots of a page whose bits are set, in order.
+#[inline]
+pub(super) fn slots_of(page: u32, mut bits: u64) -> impl Iterator<Item = Slot> {
+    (0..bits.count_ones()).map(move |_| {
+        let slot = PAGE as Slot * page + bits.trailing_zeros();
+        bits &= bits - 1;
+        slot
+    })
 }
 
 #[cfg(test)]

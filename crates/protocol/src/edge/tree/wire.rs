@@ -25,7 +25,6 @@ impl Wire for Report {
     fn to_wire(&self) -> Self::Proto {
         let &Self { node, session, after, up_to, as_of, is_complete, wave, ref entries, ref frame } =
             self;
-        let entries = if frame.is_some() { &Entries::default() } else { entries };
         let (entries, frame) = (opaque::write(entries), maybe_opaque::write(frame));
         let (node, session) = (node.to_wire(), session.to_wire());
         proto::Report { node, session, after, up_to, as_of, is_complete, wave, entries, frame }
