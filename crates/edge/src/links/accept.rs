@@ -2,19 +2,20 @@
 //! that on to the sender's queue.
 
 use std::{
+    convert::Infallible,
     io,
     sync::{Arc, LazyLock},
 };
 
 use driftwood_protocol::EdgeId;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     time::{Instant, sleep, sleep_until},
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{HEARTBEAT, Links, PATIENCE, directory::Peer, frame::Header, hello::require};
+use super::{HEARTBEAT, Links, PATIENCE, REST_LIMIT, directory::Peer, frame::Header, hello::{Claims, require}};
 use crate::{
     budget::Share,
     connection_limit::ConnectionLimit,
@@ -65,13 +66,7 @@ async fn serve(
         let check_peer = || links.directory.check(peer);
         return webhooks::exchange::answer(&mut stream, peer.seat, service, check_peer).await;
     }
-    let (reader, writer) = tokio::io::split(&mut stream);
-    let outcome = tokio::select! {
-        // Not one message is taken from a peer that is shut out.
-        biased;
-        outcome = send_heartbeats(writer, peer, links) => outcome,
-        outcome = receive(reader, peer.seat, links, inbox) => outcome,
-    };
+    let Err(error) = receive_between_rests(&mut stream, peer, links, inbox).await;
     if links.directory.check(peer).is_err()
         && let Some(word) = links.directory.last_word_for(peer)
     {
@@ -80,13 +75,33 @@ async fn serve(
         // Closing with its messages unread would reset the connection before it has read this.
         sleep(HEARTBEAT).await;
     }
-    outcome
+    Err(error)
+}
+
+async fn receive_between_rests(
+    stream: &mut TlsStream<Socket>,
+    peer: Peer,
+    links: &Links,
+    inbox: &Inbox,
+) -> io::Result<Infallible> {
+    loop {
+        let (reader, writer) = tokio::io::split(&mut *stream);
+        tokio::select! {
+            // Not one message is taken from a peer that is shut out.
+            biased;
+            outcome = send_heartbeats(writer, peer, links) => outcome?,
+            outcome = receive(reader, peer.seat, links, inbox) => outcome?,
+        };
+        stream.get_mut().0.set_read_limit(Some(REST_LIMIT + PATIENCE));
+        stream.fill_buf().await?;
+        stream.get_mut().0.set_read_limit(Some(PATIENCE));
+    }
 }
 
 async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Socket>, Peer)> {
     let acceptor = links.keyring.link_acceptor();
     let mut stream = acceptor.accept(links.socket(network::stream(stream)?)).await?;
-    let (seat, member, restore) = links.hello.exchange(&links.directory, &mut stream).await?;
+    let Claims { seat, member, restore, .. } = links.hello.exchange(&links.directory, &mut stream).await?;
     let generation = tls::generation(stream.get_ref().1);
     let peer = Peer { seat, tenure: member.tenure, generation };
     let Some(certificate) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first) else {
@@ -110,6 +125,7 @@ async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Soc
     Ok((stream, peer))
 }
 
+/// Ends well when the dialler rests.
 async fn receive(
     mut reader: impl AsyncRead + Unpin,
     from: EdgeId,
@@ -118,8 +134,10 @@ async fn receive(
 ) -> io::Result<()> {
     loop {
         let header = Header::decode(reader.read_u32().await?)?;
-        if header == Header::HEARTBEAT {
-            continue;
+        match header {
+            Header::HEARTBEAT => continue,
+            Header::REST => return Ok(()),
+            _ => {}
         }
         let room = inbox.room_for_message(header.weight_bytes()).await;
         let mut message = vec![0; header.length as usize];

@@ -14,7 +14,7 @@ use tokio::{
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use super::{
-    HEARTBEAT, Links, PATIENCE,
+    HEARTBEAT, Links, PATIENCE, REST_LIMIT,
     directory::{Directory, Peer},
     frame::{Header, Label},
 };
@@ -28,7 +28,7 @@ const QUEUE_BYTES: usize = 6 << 20;
 const ALL_QUEUES_BYTES: usize = 48 << 20;
 const BACKOFF_FIRST: Duration = Duration::from_millis(25);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
-/// A connection that has carried no message for this long is closed until the next one.
+/// A connection that may not rest is closed once it has carried no message for this long.
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
 /// Messages are gathered into writes of up to this size. Each write wakes the other edge.
 const WRITE_BYTES: usize = 60 << 10;
@@ -48,6 +48,13 @@ struct Queued {
     header: Header,
     message: Bytes,
     _shares: (Share, Share),
+}
+
+/// A connection whose greetings are over.
+struct Connection {
+    stream: TlsStream<Socket>,
+    peer: Peer,
+    may_rest: bool,
 }
 
 /// Sends to one edge.
@@ -123,21 +130,39 @@ impl Dialler {
     }
 
     /// Ends well only when the link has gone idle.
-    async fn connect_and_send(&mut self, first: Queued) -> io::Result<()> {
+    async fn connect_and_send(&mut self, mut first: Queued) -> io::Result<()> {
         let (links, to) = (self.links.clone(), self.to);
         let member = links.directory.find(to).ok_or(io::ErrorKind::NotFound)?;
         let stream = self.connect(&member).await;
-        let (stream, peer) = stream.inspect_err(|_| Names::shared().note_failure(&member.peer))?;
-        links.directory.check(peer)?;
-        let (reader, writer) = tokio::io::split(stream);
+        let Connection { mut stream, peer, may_rest } =
+            stream.inspect_err(|_| Names::shared().note_failure(&member.peer))?;
         tracing::debug!(edge = self.to.0, "linked");
-        tokio::select! {
-            outcome = self.send_from(first, writer) => outcome,
-            outcome = hear_heartbeats(reader, &links, peer) => outcome,
+        loop {
+            links.directory.check(peer)?;
+            let (reader, writer) = tokio::io::split(&mut stream);
+            tokio::select! {
+                outcome = self.send_from(first, may_rest, writer) => outcome?,
+                outcome = hear_heartbeats(reader, &links, peer) => outcome?,
+            }
+            if !may_rest {
+                return stream.shutdown().await;
+            }
+            stream.write_u32(Header::REST.encode()).await?;
+            stream.flush().await?;
+            stream.get_mut().0.set_read_limit(None);
+            let next = tokio::select! {
+                biased;
+                // Nothing has been lost, so the next message may dial at once.
+                _ = hear_heartbeats(&mut stream, &links, peer) => return Ok(()),
+                next = timeout(REST_LIMIT, self.queue.recv()) => next,
+            };
+            let Ok(Some(next)) = next else { return stream.shutdown().await };
+            stream.get_mut().0.set_read_limit(Some(PATIENCE));
+            first = next;
         }
     }
 
-    async fn connect(&self, member: &MemberRecord) -> io::Result<(TlsStream<Socket>, Peer)> {
+    async fn connect(&self, member: &MemberRecord) -> io::Result<Connection> {
         let keys = self.links.keyring.keys();
         let outcome = self.connect_by(&keys.tls.dial_links, member).await;
         if outcome.as_ref().is_err_and(is_alert) {
@@ -152,7 +177,7 @@ impl Dialler {
         unnamed: &TlsConnector,
         member: &MemberRecord,
     ) -> io::Result<()> {
-        let (mut stream, peer) = self.connect_by(unnamed, member).await?;
+        let Connection { mut stream, peer, .. } = self.connect_by(unnamed, member).await?;
         self.links.directory.check(peer)?;
         self.links.directory.on_word(stream.read_u8().await?);
         Ok(())
@@ -162,24 +187,25 @@ impl Dialler {
         &self,
         connector: &TlsConnector,
         member: &MemberRecord,
-    ) -> io::Result<(TlsStream<Socket>, Peer)> {
+    ) -> io::Result<Connection> {
         let (links, address) = (&self.links, &member.peer);
         let socket = links.socket(links.network.dial(self.to, address).await?);
         // The handshake proves the seat: it is the name that the certificate must have.
         let mut stream =
             connector.connect(tls::server_name(self.to, member.tenure), socket).await?;
-        let peer = links.greet(self.to, member, &mut stream).await?;
-        Ok((stream, peer))
+        let (peer, may_rest) = links.greet(self.to, member, &mut stream).await?;
+        Ok(Connection { stream, peer, may_rest })
     }
 
-    /// Flushes only when the queue is empty, so that what one commit released shares a packet.
+    /// Flushes only when the queue is empty, so that what one commit released shares a packet. Ends when the link is idle.
     async fn send_from(
         &mut self,
         first: Queued,
+        may_rest: bool,
         mut stream: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
         let (mut next, mut last_used) = (Some(first), Instant::now());
-        while last_used.elapsed() < IDLE_LIMIT || next.is_some() {
+        while next.is_some() || !may_rest && last_used.elapsed() < IDLE_LIMIT {
             let mut writer = BufWriter::with_capacity(WRITE_BYTES, &mut stream);
             if next.is_none() {
                 writer.write_u32(Header::HEARTBEAT.encode()).await?;
@@ -201,7 +227,7 @@ impl Dialler {
                 Err(_silence) => None,
             };
         }
-        stream.shutdown().await
+        Ok(())
     }
 }
 

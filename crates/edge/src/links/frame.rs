@@ -26,6 +26,9 @@ impl Header {
     /// No message: the dialler is still there.
     pub const HEARTBEAT: Self =
         Self { length: 0, label: Label { is_batches: false, priority: Priority::NONE } };
+    /// No message: the dialler has none for now, and neither end need speak until it has.
+    pub const REST: Self =
+        Self { length: 0, label: Label { is_batches: true, priority: Priority::NONE } };
     const BATCHES: u32 = 1 << 31;
     /// Priority has the three bits below that one, and the length has the rest.
     const PRIORITY_SHIFT: u32 = 28;

@@ -17,6 +17,14 @@ pub(crate) struct Hello {
     cluster: u64,
 }
 
+/// What the other end has said of itself.
+pub(super) struct Claims {
+    pub seat: EdgeId,
+    pub member: MemberRecord,
+    pub restore: Restore,
+    pub allows_rests: bool,
+}
+
 impl Hello {
     pub fn new(seat: EdgeId, file: &ClusterFile) -> Self {
         Self { seat, cluster: file.id }
@@ -27,7 +35,7 @@ impl Hello {
         &self,
         directory: &Directory,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    ) -> io::Result<(EdgeId, MemberRecord, Restore)> {
+    ) -> io::Result<Claims> {
         let restore = directory.own_restore();
         let ours = Greeting {
             cluster: self.cluster,
@@ -37,6 +45,7 @@ impl Hello {
             restoration: Some(restore.number),
             has_restored_data: restore.has_data,
             undone_restorations: restore.undone,
+            allows_rests: true,
         };
         let ours = ours.encode_to_vec();
         let length = u16::try_from(ours.len()).map_err(io::Error::other)?;
@@ -55,6 +64,7 @@ impl Hello {
             restoration,
             has_restored_data,
             undone_restorations,
+            allows_rests,
         } = Greeting::decode(&*theirs).map_err(io::Error::other)?;
         require(cluster == self.cluster, "it belongs to another cluster")?;
         let seat = EdgeId(seat.try_into().map_err(io::Error::other)?);
@@ -62,7 +72,8 @@ impl Hello {
         let too_old = "it runs a release of Driftwood from before c662031f; update it";
         let number = restoration.ok_or_else(|| io::Error::other(too_old))?;
         let restore = Restore { number, has_data: has_restored_data, undone: undone_restorations };
-        Ok((seat, MemberRecord { tenure, peer: address, ..MemberRecord::default() }, restore))
+        let member = MemberRecord { tenure, peer: address, ..MemberRecord::default() };
+        Ok(Claims { seat, member, restore, allows_rests })
     }
 }
 

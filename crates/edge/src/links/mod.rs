@@ -3,8 +3,9 @@
 //! A link promises nothing but who is at its other end. The core repeats what matters, so a
 //! message is dropped when its queue is full or its edge cannot be reached, and the core never
 //! waits for the network. Both ends speak at least every three seconds, so silence means a dead link.
+//! But a dialler that has nothing to send lets its connection *rest*: it stays open, and both ends are silent.
 //!
-//! Cost: a small task for each edge ever written to, and a connection for each written to lately.
+//! Cost: a small task for each edge ever written to, and a connection for each written to in the last two minutes.
 
 mod accept;
 mod dial;
@@ -22,6 +23,7 @@ pub(crate) use directory::Directory;
 use directory::Peer;
 use driftwood_protocol::{EdgeId, MemberRecord};
 pub(crate) use frame::Label;
+use hello::Claims;
 pub(crate) use hello::Hello;
 pub(crate) use rules::RulesFetcher;
 pub(crate) use seal_keys::fetch_seal_keys;
@@ -42,6 +44,10 @@ const HEARTBEAT: Duration = Duration::from_secs(3);
 /// A link that is silent or blocked for this long is closed. Closing those that are only slow
 /// would add handshakes to whatever made them slow.
 const PATIENCE: Duration = Duration::from_secs(9);
+
+/// A connection that has rested for this long is closed. Roaming phones send an edge to any other now and then,
+/// and a new connection costs more than a return. Firewalls forget one after four minutes or more.
+const REST_LIMIT: Duration = Duration::from_secs(120);
 
 /// In place of a heartbeat: "your seat is no longer yours".
 const REPLACED: u8 = 1;
@@ -70,17 +76,17 @@ impl Links {
         Ok(Box::new(stream))
     }
 
-    /// Exchanges greetings with the edge that has just been dialled.
+    /// Exchanges greetings with the edge that has just been dialled. Says too whether that allows rests.
     async fn greet(
         &self,
         seat: EdgeId,
         member: &MemberRecord,
         stream: &mut TlsStream<Socket>,
-    ) -> io::Result<Peer> {
-        let (.., restore) = self.hello.exchange(&self.directory, stream).await?;
+    ) -> io::Result<(Peer, bool)> {
+        let Claims { restore, allows_rests, .. } = self.hello.exchange(&self.directory, stream).await?;
         let generation = tls::generation(stream.get_ref().1);
         let peer = Peer { seat, tenure: member.tenure, generation };
-        self.directory.check_restore(peer, &restore).map(|()| peer)
+        self.directory.check_restore(peer, &restore).map(|()| (peer, allows_rests))
     }
 
     fn socket(&self, stream: Box<dyn Stream>) -> Socket {

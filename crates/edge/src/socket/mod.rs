@@ -95,6 +95,11 @@ impl Socket {
         }
     }
 
+    /// Lets a read make no progress for so long, counted from now.
+    pub fn set_read_limit(&mut self, limit: Option<Duration>) {
+        self.reading = Patience { limit, stalled: None };
+    }
+
     /// Tells `reader` whenever a write waits.
     pub fn read_by(mut self, reader: Arc<Reader>) -> Self {
         self.reader = Some(reader);
