@@ -15,7 +15,12 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
-use super::{HEARTBEAT, Links, PATIENCE, REST_LIMIT, directory::Peer, frame::Header, hello::{Claims, require}};
+use super::{
+    HEARTBEAT, Links, PATIENCE, REST_LIMIT,
+    directory::Peer,
+    frame::Header,
+    hello::{Claims, require},
+};
 use crate::{
     budget::Share,
     connection_limit::ConnectionLimit,
@@ -101,7 +106,8 @@ async fn receive_between_rests(
 async fn identify(stream: TcpStream, links: &Links) -> io::Result<(TlsStream<Socket>, Peer)> {
     let acceptor = links.keyring.link_acceptor();
     let mut stream = acceptor.accept(links.socket(network::stream(stream)?)).await?;
-    let Claims { seat, member, restore, .. } = links.hello.exchange(&links.directory, &mut stream).await?;
+    let Claims { seat, member, restore, .. } =
+        links.hello.exchange(&links.directory, &mut stream).await?;
     let generation = tls::generation(stream.get_ref().1);
     let peer = Peer { seat, tenure: member.tenure, generation };
     let Some(certificate) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first) else {

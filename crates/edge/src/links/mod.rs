@@ -83,7 +83,8 @@ impl Links {
         member: &MemberRecord,
         stream: &mut TlsStream<Socket>,
     ) -> io::Result<(Peer, bool)> {
-        let Claims { restore, allows_rests, .. } = self.hello.exchange(&self.directory, stream).await?;
+        let Claims { restore, allows_rests, .. } =
+            self.hello.exchange(&self.directory, stream).await?;
         let generation = tls::generation(stream.get_ref().1);
         let peer = Peer { seat, tenure: member.tenure, generation };
         self.directory.check_restore(peer, &restore).map(|()| (peer, allows_rests))

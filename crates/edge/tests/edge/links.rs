@@ -46,13 +46,21 @@ fn no_client_can_make_an_edge_use_a_slow_curve() {
     assert!(rcgen::KeyPair::from_pem(&key).unwrap().is_compatible(&rcgen::PKCS_ECDSA_P256_SHA256));
 }
 
-/// Dials edge 0 with the certificate that edge 1 of `keys` has, and says edge 1's hello as
-/// `tamper` leaves it. Succeeds if the edge keeps the link long enough to send a heartbeat.
+/// Succeeds if the edge keeps the link long enough to send a heartbeat.
 fn link(
     cluster: &Cluster,
     keys: Option<&Cluster>,
     tamper: impl Fn(&mut Vec<u8>),
 ) -> io::Result<()> {
+    dial(cluster, keys, tamper)?.read_exact(&mut [0])
+}
+
+/// Dials edge 0 with the certificate that edge 1 of `keys` has, and says edge 1's hello as `tamper` leaves it.
+fn dial(
+    cluster: &Cluster,
+    keys: Option<&Cluster>,
+    tamper: impl Fn(&mut Vec<u8>),
+) -> io::Result<StreamOwned<ClientConnection, TcpStream>> {
     let config = trusting(cluster);
     let config = match keys.map(|keys| keys.folder.path().join("edges/1")) {
         None => config.with_no_client_auth(),
@@ -77,7 +85,7 @@ fn link(
     let mut hello = [&[head[VERSION], 0, ours.len() as u8], &*ours].concat();
     tamper(&mut hello);
     stream.write_all(&hello)?;
-    stream.read_exact(&mut [0])
+    Ok(stream)
 }
 
 #[test]
@@ -117,6 +125,21 @@ fn a_message_that_is_too_long_ends_its_link_and_garbage_ends_nothing() {
     link(&cluster, Some(&cluster), |hello| hello.extend([0, 0, 0, 3, 1, 0xff, 0xff])).unwrap();
     cluster.start_edge(1);
     cluster.await_agreement();
+}
+
+#[test]
+fn a_link_that_rests_outlasts_a_silence_that_ends_any_other() {
+    let mut cluster = Cluster::make(PINECREST, 2);
+    cluster.start_edge(0);
+    let (heartbeat, rest) = ([0; 4], [0x80, 0, 0, 0]);
+    let [mut silent, mut resting] = [heartbeat, rest]
+        .map(|it| dial(&cluster, Some(&cluster), |hello| hello.extend(it)).unwrap());
+    while silent.read_exact(&mut [0]).is_ok() {}
+    // More heartbeats than it can have been sent before its rest.
+    for _ in 0..2 {
+        resting.write_all(&heartbeat).unwrap();
+        resting.read_exact(&mut [0]).unwrap();
+    }
 }
 
 #[test]

@@ -113,7 +113,9 @@ impl Slots {
         std::hint::black_box(self.pages.iter().step_by(4).fold(0, |all, slot| all | slot.up));
         let (mut first_raises, mut left) = (0, Vec::new());
         for (first, counts) in (0..).step_by(PAGE_SLOTS).zip(counts.chunks(PAGE_SLOTS)) {
-            let Some(slots) = self.place(first).and_then(|it| self.pages.get_mut(it..it + PAGE_SLOTS)) else {
+            let Some(slots) =
+                self.place(first).and_then(|it| self.pages.get_mut(it..it + PAGE_SLOTS))
+            else {
                 left.extend((first..).zip(counts).filter(|it| *it.1 > 0).map(|it| it.0));
                 continue;
             };

@@ -133,7 +133,8 @@ impl Views {
             tree.risen.extend(&withheld.take());
         }
         if !tree.risen.is_empty() {
-            let (mut risen, unsafe_slots) = (std::mem::take(&mut tree.risen), ledgers.withheld_slots());
+            let (mut risen, unsafe_slots) =
+                (std::mem::take(&mut tree.risen), ledgers.withheld_slots());
             let safe_total = ledgers.safe_totals(tree);
             tree.raise_replica(safe.replica_mut(), &mut risen, &unsafe_slots, |slot| {
                 let mut total = tree.total_at(slot);

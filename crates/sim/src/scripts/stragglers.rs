@@ -120,14 +120,27 @@ fn the_edit_of_such_an_edge_spreads_before_it_has_read_any_question() -> Result<
     Ok(())
 }
 
-/// It is not silent, so its writes are owed. And its word of them is two turns old before the next comes.
+/// It is not silent, and its word of its writes is two turns old before the next comes.
 #[test]
-#[should_panic(expected = "the others are not current")]
-fn known_issue_an_edge_that_stalls_for_seconds_takes_current_from_all() {
-    let mut world = settled(9).unwrap();
+fn an_edge_that_stalls_for_seconds_takes_current_from_no_other() -> Result<()> {
+    let mut world = settled(9)?;
     world.node(A).turn_ms = 2800;
-    world.run_for(20_000).unwrap();
-    assert_eq!(world.count_stale_looks(&[A], 10_000).unwrap(), 0, "the others are not current");
+    world.run_for(20_000)?;
+    assert_eq!(world.count_stale_looks(&[A], 10_000)?, 0);
+    Ok(())
+}
+
+#[test]
+fn a_few_such_edges_take_current_from_no_other_in_a_tall_tree() -> Result<()> {
+    let cases = [(1500, usize::MAX), (1500, 0), (2800, usize::MAX), (2800, 0)];
+    let stale = cases.into_par_iter().map(|(turn_ms, busy_totals)| {
+        let mut world = tall(40, busy_totals)?;
+        SLOW.into_iter().for_each(|edge| world.node(edge).turn_ms = turn_ms);
+        world.count_stale_looks(&SLOW, 20_000)?;
+        world.count_stale_looks(&SLOW, 15_000)
+    });
+    assert_eq!(stale.collect::<Result<Vec<_>>>()?, [0; 4]);
+    Ok(())
 }
 
 #[test]

@@ -131,6 +131,41 @@ fn no_edge_is_current_without_a_backlog_that_a_carrier_could_deliver() -> Result
     Ok(())
 }
 
+/// Others do not wait for such a keeper, so whoever else has its batch must say that it is owed.
+#[test]
+fn no_edge_is_current_without_a_safe_add_that_no_prompt_keeper_has() -> Result<()> {
+    let [slow, second, third] = KEEPERS;
+    let has_batch = |it: &Bytes| in_words(it).contains("body");
+    // Where the add is made, which keepers are slow by then, and which are never sent it.
+    let cases: [(EdgeId, &[EdgeId], &[EdgeId]); 5] = [
+        (A, &[slow], &[second, third]),
+        (slow, &[slow], &[second, third]),
+        (slow, &[slow, second], &[third]),
+        (A, &[], &[second, third]),
+        (slow, &[], &[second, third]),
+    ];
+    for (edges, (writer, stragglers, unfed)) in
+        [9, 24].into_iter().flat_map(|n| cases.map(|it| (n, it)))
+    {
+        let mut world = settled(edges)?;
+        let stamp = world.prepare_add(slow, 100)?;
+        stragglers.iter().for_each(|&it| world.node(it).turn_ms = 320);
+        world.run_for(8000)?;
+        for route in
+            world.seats().into_iter().flat_map(|from| unfed.iter().map(move |&to| (from, to)))
+        {
+            world.network.filters.insert(route, has_batch);
+        }
+        while world.commit(writer, &stamp)? != Told::Safe {}
+        world.node(slow).turn_ms = 2800;
+        let adds = &mut Adds(vec![world.now; 100]);
+        assert!(adds.watch(&mut world, B, 12_000)?.contains(&third), "at {writer} of {edges}");
+        world.network.filters.clear();
+        adds.watch(&mut world, B, 5000)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn an_edge_that_is_late_with_a_layout_is_not_silent() -> Result<()> {
     let (mut world, gone) = (unhealed(6)?, EdgeId(4));

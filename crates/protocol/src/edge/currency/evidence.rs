@@ -14,7 +14,7 @@ use crate::{
         ledger::Owed,
         links::{Links, Neighbours},
         message::Hello,
-        tuning::{ROUND_MS, SHOW_MS, SILENCE_MS},
+        tuning::{DETOUR_MS, REQUEST_MS, ROUND_MS, SHOW_MS, SILENCE_MS},
     },
 };
 
@@ -42,6 +42,8 @@ pub(in crate::edge) struct Lead {
     pub unnamed_ms: Millis,
     /// Only to a mate: for so long the sender has carried batches that others' totals may lack, or 0.
     pub carried_ms: Millis,
+    /// From a [slow](Links::is_excused) edge: the safe batches among those that it owes, as far as no prompt edge has them.
+    pub safe: Option<Owed>,
 }
 
 /// Which of two edges in different eras must take the other's charter.
@@ -76,6 +78,8 @@ struct Evidence {
     /// As of its last hello. The first is `None` while the two cannot come to one era.
     hears_us: Option<bool>,
     carried_since: Option<Millis>,
+    /// When its last hello came, if that owed no batch for longer than a prompt edge does.
+    unburdened_at: Option<Millis>,
     is_caught_up: bool,
     is_stale: bool,
     is_refused: bool,
@@ -91,6 +95,7 @@ impl Edge {
             true => Owed::UNDATED,
             false => self.state.ledgers.owed_to(peer, &self.links, now),
         };
+        let is_excused = self.links.is_excused() && !self.state.tree.owes_levels(peer);
         let carried_since =
             self.state.ledgers.carried_since().filter(|_| self.neighbours.mates.contains(&peer));
         Lead {
@@ -100,6 +105,7 @@ impl Edge {
             updates_ms: owed.age_ms,
             batches: owed.named,
             unnamed_ms: owed.unnamed_age_ms,
+            safe: is_excused.then(|| self.state.ledgers.safe_owed_to(peer, &self.links, now)),
         }
     }
 
@@ -109,13 +115,18 @@ impl Edge {
         let Some((sent_after, lead)) = self.links.sent_after(from).zip(hello.lead.as_ref()) else {
             return;
         };
-        let (heard_ago_ms, mut updates_ms) = (lead.heard_ago_ms, lead.updates_ms);
         // Devices are not sent a batch until an answer has shown that it has a second copy.
         let is_in_lists =
             |&id: &BatchId| self.state.ledgers.has(id) && !self.state.ledgers.withholds(id);
-        if !lead.batches.is_empty() && lead.batches.iter().all(is_in_lists) {
-            updates_ms = lead.unnamed_ms;
-        }
+        let lacked_ms = |age_ms: Millis, named: &[BatchId], unnamed_ms: Millis| {
+            if !named.is_empty() && named.iter().all(is_in_lists) { unnamed_ms } else { age_ms }
+        };
+        let mut updates_ms = lacked_ms(lead.updates_ms, &lead.batches, lead.unnamed_ms);
+        // What a slow edge leaves to its mates must be able to come from those.
+        let are_mates_heard = !self.neighbours.mates.contains(&from)
+            || self.neighbours.mates.iter().all(|&it| self.currency.is_speaking(it));
+        let safe = lead.safe.as_ref().filter(|_| are_mates_heard);
+        let safe_ms = safe.map(|it| lacked_ms(it.age_ms, &it.named, it.unnamed_age_ms));
         if updates_ms > 0
             && hello.totals_digest.is_some()
             && hello.totals_digest == self.reports.digest(from, &mut self.state.tree, now)
@@ -124,10 +135,20 @@ impl Edge {
         }
         let has_same_edits = hello.edits_digest == self.state.edits.digest();
         let edits = has_same_edits.then(DotSet::new).or_else(|| lead.edits.clone());
-        let sent_at = sent_after.saturating_add(heard_ago_ms).min(now);
-        let Evidence { awaited, carried_since, .. } = self.currency.peers.entry(from).or_default();
-        *carried_since = (lead.carried_ms > 0).then(|| sent_at.saturating_sub(lead.carried_ms));
-        awaited.extend(sent_at.checked_sub(updates_ms).zip(edits));
+        let sent_at = sent_after.saturating_add(lead.heard_ago_ms).min(now);
+        // A slow edge has read little lately, so it cannot prove when it wrote this. But a write that has
+        // become safe since has a second holder, which owes it.
+        let came_at = now - self.links.heard_ago_ms(from, now);
+        let as_of =
+            sent_at.checked_sub(updates_ms).max(safe_ms.and_then(|it| came_at.checked_sub(it)));
+        let Evidence { awaited, carried_since, unburdened_at, .. } =
+            self.currency.peers.entry(from).or_default();
+        let carried_at = if safe.is_some() { came_at } else { sent_at };
+        *carried_since = (lead.carried_ms > 0).then(|| carried_at.saturating_sub(lead.carried_ms));
+        let is_unburdened =
+            as_of.is_some_and(|at| came_at <= at + DETOUR_MS) && lead.carried_ms < REQUEST_MS;
+        *unburdened_at = is_unburdened.then_some(came_at);
+        awaited.extend(as_of.zip(edits));
         if awaited.len() > AWAITED_MAX {
             awaited.pop_front();
         }
@@ -207,6 +228,11 @@ impl Currency {
     /// This edge has all that `peer` had then, or found it silent then.
     pub(super) fn as_of(&self, peer: EdgeId) -> Option<Millis> {
         self.peers.get(&peer).and_then(|it| it.as_of.max(it.silent_at))
+    }
+
+    /// When the last hello of `peer` came, if this edge has all that it had then, but for what was just on its way.
+    pub(super) fn unburdened_at(&self, peer: EdgeId) -> Option<Millis> {
+        self.peers.get(&peer).filter(|it| it.awaited.is_empty())?.unburdened_at
     }
 
     /// Whether `peer` has said that it hears this edge, and has not fallen silent since.

@@ -7,6 +7,10 @@
 //! A watermark moves when writes have come, and never with the clock alone. The one exception is an edge that
 //! this one has found silent, while it was itself running on time. That is across a partition, and owes nothing.
 //!
+//! A safe write is on two disks, so one slow edge need delay none. A [straggler](super::links::Straggling) answers
+//! only for the safe writes that no prompt edge has, and reports do not wait for a mate that has [stalled](Edge::has_stalled).
+//! In both cases the write's other holder owes it: a mate by its hellos, and a carrier until two keepers have it.
+//!
 //! Invariant: without evidence the answer is no. Evidence ages, so time can end "current", and never brings it back.
 
 mod evidence;
@@ -15,8 +19,17 @@ mod staleness;
 pub(super) use evidence::{Currency, Lead, Merger};
 pub use staleness::Staleness;
 
-use super::{Edge, links::LATE_EVIDENCE_MS, tuning::AGE_MAX_MS};
+use driftwood_wire::edge::Feature;
+
+use super::{
+    Edge,
+    links::LATE_EVIDENCE_MS,
+    tuning::{AGE_MAX_MS, ROUND_MS},
+};
 use crate::{EdgeId, LedgerId, Millis};
+
+/// A linked edge that has sent nothing for so long has missed a hello.
+const STALL_MS: Millis = ROUND_MS + 200;
 
 /// Where writes come from, beside the sibling subtrees, whose watermarks are their [ages](super::tree).
 #[derive(Clone, Copy)]
@@ -79,11 +92,27 @@ impl Edge {
         let passed_on = self.watermarks().filter_map(|(source, as_of)| match source {
             // A silence is dated by the last round, which would age a report at a deadline.
             Source::Mate(it) | Source::Book(it) if self.currency.silent_at(it).is_some() => None,
+            Source::Mate(it) | Source::Carrier(it) if self.has_stalled(it, now) => {
+                as_of.max(now.checked_sub(STALL_MS))
+            }
             // Each level of the tree would otherwise add a hello's age to that of the report.
             Source::Peer(_) => as_of.filter(|_| !is_recent(as_of, now)),
             _ => Some(as_of.unwrap_or(0)),
         });
         passed_on.chain(self.lag.late_since(now)).min()
+    }
+
+    /// Whether a mate has stopped speaking while it owed nothing, and the others go on.
+    fn has_stalled(&self, mate: EdgeId, now: Millis) -> bool {
+        let Self { currency, links, neighbours, .. } = self;
+        let quiet_ms = |edge| links.heard_ago_ms(edge, now);
+        let mut others = neighbours.mates.iter().filter(|&&it| it != mate);
+        quiet_ms(mate) >= STALL_MS
+            && neighbours.mates.contains(&mate)
+            && neighbours.mates.len() > 1
+            && links.has_feature(mate, Feature::SoleCopies)
+            && currency.unburdened_at(mate).is_some_and(|at| now <= at + STALL_MS + quiet_ms(mate))
+            && others.all(|&it| links.is_prompt(it, now) && quiet_ms(it) < STALL_MS)
     }
 
     /// Each source with its watermark, which is `None` without any evidence.

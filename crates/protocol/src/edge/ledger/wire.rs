@@ -22,7 +22,7 @@ use crate::{
 fields!(Batch => proto::Batch { id: needed, chain, body: uncopied, edits } unused { under });
 fields!(Holding => proto::Holding {
     id: needed, on_disk, standing, folded: defaulted, is_evidence, admissions: defaulted,
-    is_destroyed, is_unpublished, in_doubt, totals: maybe_opaque, is_copied, is_stranded,
+    is_destroyed, is_unpublished, in_doubt, totals: maybe_opaque, is_copied, is_stranded, is_sole,
 } unused { may_be_hidden, is_undecided, under });
 fields!(Admissions => proto::Admissions { of_batch, of_others });
 fields!((BatchId, Runs) => proto::BatchRuns { id: needed, runs });

@@ -239,7 +239,7 @@ impl Links {
             // The first run to be heard needs no proof: a connection does not outlive this process,
             // so that run was alive after this one began.
             peer.may_be_dead = previous.is_some();
-            (peer.alive_until, peer.fresh_until) = (0, 0);
+            (peer.alive_until, peer.fresh_until, peer.answering) = (0, 0, 0..0);
             if previous.is_some() {
                 self.parcels.forget(from);
             }
@@ -356,6 +356,17 @@ impl Links {
     /// Whether the last hello from `edge` said that it is a [straggler](Straggling).
     pub fn is_straggler(&self, edge: EdgeId) -> bool {
         self.peers.get(&edge).is_some_and(|peer| peer.is_straggling)
+    }
+
+    /// Whether `edge` has just said that it hears this one, and is no straggler.
+    pub fn is_prompt(&self, edge: EdgeId, now: Millis) -> bool {
+        self.is_fresh(edge, now) && !self.is_straggler(edge)
+    }
+
+    /// Whether this edge straggles through its own delays. It then [answers only for](super::currency) the safe
+    /// writes that no prompt edge has.
+    pub fn is_excused(&self) -> bool {
+        self.straggling.is_on() && self.is_slow()
     }
 
     /// Whether `edge` straggles, and this edge does not. Among stragglers, to go around one only adds work.
@@ -488,7 +499,7 @@ impl Links {
         &mut self,
         barrier: u64,
         now: Millis,
-        mut clear: impl FnMut(&Self, EdgeId, &Message, u64, Millis) -> Clearance,
+        mut clear: impl FnMut(&Self, EdgeId, &mut Message, u64, Millis) -> Clearance,
     ) {
         let counted = self.counted.drain(..);
         self.withheld.extend(counted.map(|(to, message)| Withheld {
@@ -497,9 +508,9 @@ impl Links {
             barrier,
             since: now,
         }));
-        for held in std::mem::take(&mut self.withheld) {
+        for mut held in std::mem::take(&mut self.withheld) {
             let waited_ms = now - held.since;
-            match clear(self, held.to, &held.message, held.barrier, waited_ms) {
+            match clear(self, held.to, &mut held.message, held.barrier, waited_ms) {
                 Clearance::Free => self.send_resting(held.to, held.message, None, now),
                 Clearance::RestingOnReceiver { enclosed, ledgers } => {
                     if let Some(run) = self.peers.get(&held.to).and_then(|peer| peer.run) {

@@ -4,7 +4,7 @@
 //! A watcher cannot tell whether old totals are its contact's fault, and if all sought other contacts,
 //! all would get slower. So each edge judges itself, and says so in its hellos.
 //!
-//! Invariant: this decides only whom others ask. A straggler's own writes are owed like any other's.
+//! Invariant: a straggler still answers for each safe write that no prompt edge has.
 
 use crate::{Millis, edge::lag::DELAY_MAX_MS};
 

@@ -422,8 +422,11 @@ impl Cells {
         by_slot.remove(0);
         let new_from = if unknown > 0 { 0 } else { known.len() };
         for (key, &total) in numbers.iter().enumerate().skip(new_from) {
-            if (1..=most).contains(&total) && self.small(tally, lane).get(key).is_none_or(|&it| it == 0) {
-                let slot = self.slot(Cell { tally, lane, key: (key as i64).into() }, kind.combine());
+            if (1..=most).contains(&total)
+                && self.small(tally, lane).get(key).is_none_or(|&it| it == 0)
+            {
+                let slot =
+                    self.slot(Cell { tally, lane, key: (key as i64).into() }, kind.combine());
                 by_slot.resize(self.len(), 0);
                 by_slot[slot as usize] = if Some(slot) == self.discarding { 0 } else { total };
             }
@@ -524,7 +527,8 @@ mod tests {
         let app = Arc::new(App::from_sql(sql).unwrap());
         let mut cells = Cells::new(app.clone(), 0);
         for (name, len, every) in [("c", 300, 7), ("s", 90, 2), ("c", 200, 2), ("c", 900, 1)] {
-            let number = |key: u64| u64::from(key.is_multiple_of(every)) << (key % 3 * 31 + key % 2);
+            let number =
+                |key: u64| u64::from(key.is_multiple_of(every)) << (key % 3 * 31 + key % 2);
             let (tally, numbers) = (app.find(name).unwrap(), (0..len).map(number).collect());
             let dense = DenseLane { tally, lane: Lane::Up, numbers, count: 1 };
             let by_slot = (0..).zip(cells.resolve_lane(&dense)).filter(|it| it.1 > 0);

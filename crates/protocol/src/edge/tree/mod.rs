@@ -164,7 +164,8 @@ impl Tree {
 
     /// Merges another edge's totals now.
     pub fn hear(&mut self, heard: &[(Node, Entries)], disk: &mut dyn Storage) {
-        let known = heard.iter().filter_map(|(node, e)| Some((*self.places.get(node)?, e.clone().into())));
+        let known =
+            heard.iter().filter_map(|(node, e)| Some((*self.places.get(node)?, e.clone().into())));
         self.merge_all(&Vec::from_iter(known), disk);
     }
 
@@ -195,7 +196,8 @@ impl Tree {
                 has_risen |= self.raise_all(place, &by_slot);
             }
             // A record that has most of a node's totals may as well replace the one before.
-            let is_whole = self.nodes[place].is_own || 2 * totals.capacity() > self.cells.len().max(self.cells.many());
+            let is_whole = self.nodes[place].is_own
+                || 2 * totals.capacity() > self.cells.len().max(self.cells.many());
             match has_risen {
                 true if is_whole => whole.push(place),
                 true => news.push((self.node_at(place), totals.pack())),

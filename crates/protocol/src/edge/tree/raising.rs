@@ -34,7 +34,11 @@ impl Tree {
 
     /// Raises one node and its parent's sums. Says whether any total rose.
     #[inline]
-    pub(super) fn raise(&mut self, place: usize, totals: impl Iterator<Item = (Slot, u64)>) -> bool {
+    pub(super) fn raise(
+        &mut self,
+        place: usize,
+        totals: impl Iterator<Item = (Slot, u64)>,
+    ) -> bool {
         if totals.size_hint().0 < PAGE || totals.size_hint().0 < self.cells.many() {
             return self.raise_each(place, totals);
         }
@@ -90,7 +94,9 @@ impl Tree {
             Some(Totals { sums, unclimbed, .. }) => {
                 if self.cells.are_sums(page) {
                     let mut all = sums.page(page);
-                    all.iter_mut().zip(rises).for_each(|(it, by)| *it = Combine::Sum.apply(*it, by));
+                    all.iter_mut()
+                        .zip(rises)
+                        .for_each(|(it, by)| *it = Combine::Sum.apply(*it, by));
                     sums.set_page(page, &all);
                 } else {
                     for slot in slots_of(page, bits) {

@@ -303,7 +303,8 @@ mod tests {
 
     /// The totals that are not 0, by key.
     fn report(totals: &[u64]) -> Unpacked {
-        let (tally, count) = (app().find("c").unwrap(), totals.iter().filter(|it| **it > 0).count());
+        let (tally, count) =
+            (app().find("c").unwrap(), totals.iter().filter(|it| **it > 0).count());
         let lane = DenseLane { tally, lane: Lane::Up, numbers: totals.to_vec(), count };
         Unpacked { lanes: vec![lane], rest: Entries::default() }
     }

@@ -74,7 +74,8 @@ impl Tree {
     /// Stores what has just raised some siblings.
     pub(super) fn log(&mut self, heard: &[Heard], disk: &mut dyn Storage) {
         let Saving { log_bytes, least_bytes, carried_over_bytes, growth, .. } = self.saving;
-        let checkpoint_bytes = carried_over_bytes + self.nodes.iter().map(|it| it.stored_bytes).sum::<usize>();
+        let checkpoint_bytes =
+            carried_over_bytes + self.nodes.iter().map(|it| it.stored_bytes).sum::<usize>();
         if log_bytes <= least_bytes.max(growth * checkpoint_bytes / 100) {
             return self.append(heard, disk);
         }

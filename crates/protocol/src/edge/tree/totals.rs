@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
-use super::{Cells, ClosedSlots, Entries, Slot, SlotSet, Unpacked, Vector, vector::{Counts, PAGE, Page, slots_of}};
+use super::{
+    Cells, ClosedSlots, Entries, Slot, SlotSet, Unpacked, Vector,
+    vector::{Counts, PAGE, Page, slots_of},
+};
 use crate::cell::mix;
 
 #[derive(Default)]
@@ -134,7 +137,8 @@ impl Totals {
         self.values.set_page(page, totals);
         if self.followed_from.is_some() {
             for (at, changed_at) in self.changed_at.page_mut(page).iter_mut().enumerate() {
-                *changed_at = std::hint::select_unpredictable(bits >> at & 1 == 1, tick, *changed_at);
+                *changed_at =
+                    std::hint::select_unpredictable(bits >> at & 1 == 1, tick, *changed_at);
             }
         }
         if self.digests.is_some() {

@@ -28,7 +28,8 @@ use crate::{
 };
 
 /// What this release announces in every message.
-const FEATURES: &[Feature] = &[Feature::RisesV1, Feature::BookCopies, Feature::Ties];
+const FEATURES: &[Feature] =
+    &[Feature::RisesV1, Feature::BookCopies, Feature::Ties, Feature::SoleCopies];
 
 pub(super) struct Decoded {
     pub envelope: Envelope,

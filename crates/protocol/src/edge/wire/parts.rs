@@ -9,6 +9,7 @@ use crate::{
         currency::Lead,
         gather::Gathered,
         incarnation_history::{Forebears, Revision},
+        ledger::Owed,
         links::Session,
         message::{Answer, Ask, Hello, Resting},
         outage::Progress,
@@ -30,7 +31,8 @@ fields!(Hello => proto::Hello {
     backlog_age_ms, is_backlogged, date_votes, unreached, lead, lacks_rules, is_straggling,
     is_stale, takes_your_charter,
 });
-fields!(Lead => proto::Lead { heard_ago_ms, edits, updates_ms, batches, unnamed_ms, carried_ms });
+fields!(Lead => proto::Lead { heard_ago_ms, edits, updates_ms, batches, unnamed_ms, carried_ms, safe });
+fields!(Owed => proto::Owed { age_ms, named, unnamed_age_ms });
 fields!(Progress => proto::Progress { edits, totals: defaulted, date });
 fields!(CallStage => proto::CallStage { epoch, called, completed, depth, promotions });
 

@@ -21,7 +21,7 @@ const NAMED_AGE_MS: Millis = 300;
 const NAMED_MAX: usize = 256;
 
 /// The batches that a keeper has not confirmed.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(in crate::edge) struct Owed {
     /// This edge has had none of them for longer.
     pub age_ms: Millis,
@@ -75,11 +75,35 @@ impl Ledgers {
 
     /// The same as an upper bound, and with the batches that it carries for the ledgers of `keeper`.
     pub fn owed_to(&self, keeper: EdgeId, links: &Links, now: Millis) -> Owed {
+        self.owed_among(|_| true, keeper, links, now)
+    }
+
+    /// The part of that which may be safe, and which no prompt edge owes too.
+    pub fn safe_owed_to(&self, keeper: EdgeId, links: &Links, now: Millis) -> Owed {
+        let is_left_to_this_edge = |id: BatchId| {
+            // A stand-in takes a batch for delivered, since a keeper has sent it.
+            let will_pass_on = |it| {
+                links.is_prompt(it, now)
+                    && (self.is_keeper(it, id.ledger) || !self.keeps(id.ledger))
+            };
+            !self.pending.is_lone(id) && !links.confirmations.holders(id).any(will_pass_on)
+        };
+        self.owed_among(is_left_to_this_edge, keeper, links, now)
+    }
+
+    fn owed_among(
+        &self,
+        is_owed: impl Fn(BatchId) -> bool,
+        keeper: EdgeId,
+        links: &Links,
+        now: Millis,
+    ) -> Owed {
         if self.has_folded_without(keeper) || !links.is_heard(keeper, now) {
             return Owed::UNDATED;
         }
         let ledgers = self.layout.ledgers_of(keeper);
-        let mut lacked = Vec::from_iter(ledgers.flat_map(|it| self.lacked(it, keeper, links)));
+        let lacked = ledgers.flat_map(|it| self.lacked(it, keeper, links));
+        let mut lacked = Vec::from_iter(lacked.filter(|it| is_owed(it.1)));
         if lacked.len() > NAMED_MAX {
             lacked.select_nth_unstable(NAMED_MAX);
             lacked.truncate(NAMED_MAX + 1);

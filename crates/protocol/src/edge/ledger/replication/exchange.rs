@@ -56,8 +56,10 @@ pub(in crate::edge) struct Holding {
     pub(in crate::edge::ledger) is_destroyed: bool,
     /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
     pub(in crate::edge::ledger) is_unpublished: bool,
-    /// From a keeper that can pass the batch on to no mate.
+    /// From a keeper that can pass the batch on to no mate, or may take long to.
     pub(in crate::edge::ledger) is_stranded: bool,
+    /// From a keeper that knows of no mate which has the batch, and that its mates would not wait for if it stalled.
+    pub(in crate::edge::ledger) is_sole: bool,
     /// For an inquiry: the updates that a sealed ledger has in doubt.
     pub(in crate::edge::ledger) in_doubt: Runs,
     /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
@@ -217,6 +219,7 @@ impl Ledgers {
             is_destroyed,
             is_unpublished,
             is_stranded: is_carrier && self.is_stranded(id, io),
+            is_sole: is_carrier && self.is_sole(id, io),
             in_doubt: Runs::default(),
             totals: None,
         }
@@ -295,6 +298,9 @@ impl Ledgers {
         let &Holding { id, on_disk, folded, .. } = holding;
         if on_disk {
             self.undrained.remove(&id);
+        }
+        if holding.is_sole {
+            self.note_sole(id, io);
         }
         let mut others = self.keepers_to_try(id.ledger, io).into_iter().filter(|&it| it != keeper);
         let copied = self.pending.get_mut(id).filter(|_| holding.is_copied);

@@ -3,17 +3,20 @@
 //! They are in no keeper's evidence, so their carrier's own watermark waits for them. A batch that is
 //! delivered late still has the whole tree to climb, so the watermark stays put for as long as that may take.
 //!
+//! Mates do not wait for a keeper that is slow or has stalled. So a batch that only such a keeper has is not delivered yet.
+//!
 //! Invariant: only the silence of its keepers excuses a batch, and not even that if a safe edit waits for its adds.
+//! A slow carrier is also excused the batches that are not safe, and those that a prompt edge owes too.
 //! Cost: a pass over these batches in each turn, or in each round if they are many.
 
 use std::collections::BTreeMap;
 
 use crate::{
-    EdgeId, Millis,
+    EdgeId, Layout, Millis,
     batch::BatchId,
     edge::{
         Io,
-        ledger::Ledgers,
+        ledger::{Holding, Ledgers, RetryKind},
         links::Links,
         tuning::{AGE_MAX_MS, REQUEST_MS, ROUND_MS},
     },
@@ -35,15 +38,35 @@ struct Carried {
     came_at: Millis,
     /// Whether one of its writes has both an edit and an add to a counter. `None` until that has been looked at.
     ties_a_count: Option<bool>,
+    /// A keeper has it, and has said that this will not do.
+    is_stranded: bool,
 }
 
 impl Undelivered {
-    pub fn insert(&mut self, id: BatchId, now: Millis) {
-        self.batches.entry(id).or_insert(Carried { came_at: now, ties_a_count: None });
+    fn insert(&mut self, id: BatchId, now: Millis) -> &mut Carried {
+        self.batches.entry(id).or_insert(Carried {
+            came_at: now,
+            ties_a_count: None,
+            is_stranded: false,
+        })
     }
 
     pub fn remove(&mut self, id: BatchId) {
         self.batches.remove(&id);
+    }
+}
+
+/// How many other keepers are known to have a batch.
+fn keepers_with(id: BatchId, layout: &Layout, links: &Links) -> usize {
+    links.confirmations.holders(id).filter(|it| layout.keepers(id.ledger).contains(it)).count()
+}
+
+impl Holding {
+    /// It has waited at the barrier, where a mate has probably confirmed the batch.
+    pub fn note_copies(&mut self, layout: &Layout, links: &Links) {
+        if keepers_with(self.id, layout, links) > 0 {
+            (self.is_sole, self.is_stranded) = (false, false);
+        }
     }
 }
 
@@ -63,9 +86,15 @@ impl Ledgers {
         let is_carried = |id: BatchId| pending.get(id).is_some() && !books.contains_key(&id.ledger);
         undelivered.batches.retain(|&id, _| is_carried(id));
         let owed = self.undelivered.batches.iter().filter(|(id, _)| self.can_count(id.ledger));
-        let since = owed.filter_map(|(&id, &Carried { came_at, ties_a_count })| {
+        let since = owed.filter_map(|(&id, &Carried { came_at, ties_a_count, is_stranded })| {
             if ties_a_count == Some(true) {
                 return Some(came_at);
+            }
+            let is_owed_elsewhere = || {
+                !is_stranded && links.confirmations.holders(id).any(|it| !links.is_straggler(it))
+            };
+            if links.is_excused() && (self.pending.is_lone(id) || is_owed_elsewhere()) {
+                return None;
             }
             let answering = self.lacking(id, links).filter_map(|it| links.answering_since(it, now));
             Some(answering.min()?.max(came_at))
@@ -103,13 +132,46 @@ impl Ledgers {
         }
     }
 
-    /// Whether this keeper cannot pass a batch on to any mate.
+    /// Whether this keeper has a batch, and knows of no mate that does.
+    fn is_unshared(&self, id: BatchId, links: &Links) -> bool {
+        let mates = self.mates_for(id);
+        !mates.is_empty() && self.holds(id) && keepers_with(id, &self.layout, links) == 0
+    }
+
+    /// Whether this keeper cannot pass a batch on to any mate, or is so slow that they do not wait for it.
     pub(super) fn is_stranded(&self, id: BatchId, io: &Io) -> bool {
-        let (mates, links) = (self.mates_for(id), &io.links);
-        !mates.is_empty()
-            && self.holds(id)
-            && !mates.iter().any(|&mate| links.has_just_acknowledged(mate, io.now))
-            && !links.confirmations.holders(id).any(|it| mates.contains(&it))
+        let is_in_reach = |&mate: &EdgeId| io.links.has_just_acknowledged(mate, io.now);
+        self.is_unshared(id, io.links)
+            && (io.links.straggling.is_on() || !self.mates_for(id).iter().any(is_in_reach))
+    }
+
+    /// Whether no other keeper may have a batch, and one would excuse this keeper if it stalled now.
+    pub(super) fn is_sole(&self, id: BatchId, io: &Io) -> bool {
+        self.is_unshared(id, io.links)
+            && self.mates_for(id).iter().any(|&mate| io.links.is_prompt(mate, io.now))
+    }
+
+    /// A keeper has just said that it [alone](Self::is_sole) has a carried batch. That is owed from now on, and
+    /// asked about again well before it is late.
+    pub(super) fn note_sole(&mut self, id: BatchId, io: &Io) {
+        if let Some(held) = self.pending.get_mut(id)
+            && keepers_with(id, &self.layout, io.links) < 2
+        {
+            held.waits = 0;
+            self.undelivered.insert(id, io.now);
+        }
+    }
+
+    /// `peer` had a batch, and has started again. If that is owed to it once more, its answer must not be long in coming.
+    pub(in crate::edge::ledger) fn ask_again_if_undelivered(
+        &mut self,
+        id: BatchId,
+        peer: EdgeId,
+        io: &Io,
+    ) {
+        if self.undelivered.batches.contains_key(&id) && self.is_keeper(peer, id.ledger) {
+            self.ask_keeper(id, peer, RetryKind::Ask, io.now);
+        }
     }
 
     /// A batch is [stranded](Self::is_stranded) at a keeper, so this carrier owes it to the others too.
@@ -117,7 +179,7 @@ impl Ledgers {
     pub(super) fn way_around(&mut self, id: BatchId, io: &Io) -> Option<EdgeId> {
         let held = self.pending.get_mut(id)?;
         let is_probe = std::mem::take(&mut held.is_probe);
-        self.undelivered.insert(id, io.now);
+        self.undelivered.insert(id, io.now).is_stranded = true;
         let lacking = Vec::from_iter(self.lacking(id, io.links));
         let in_turn = lacking.iter().cycle().nth((io.now / ROUND_MS % 2) as usize);
         let likely = lacking.iter().find(|&&it| !io.links.is_suspect(it, io.now));

@@ -270,6 +270,7 @@ impl Ledgers {
         self.barrier.receivers.remove(&peer);
         self.barrier.sums = Sums::default();
         for id in held {
+            self.ask_again_if_undelivered(id, peer, io);
             if self.shows(id) || self.has_edits(id) {
                 self.expose(id, io.now + DETOUR_MS, io);
             }
@@ -440,6 +441,9 @@ impl Ledgers {
             Clearance::RestingOnReceiver { enclosed, ledgers: ledgers.collect() }
         };
         io.links.release(barrier, now, |links, to, message, place, waited_ms| {
+            if let Message::Have(_, holdings) = message {
+                holdings.iter_mut().for_each(|it| it.note_copies(&self.layout, links));
+            }
             enclose_bare_adds(clear(links, to, message, place, waited_ms), message, &bare)
         });
     }
