@@ -147,6 +147,7 @@ fn no_edge_is_current_without_a_safe_add_that_no_prompt_keeper_has() -> Result<(
     for (edges, (writer, stragglers, unfed)) in
         [9, 24].into_iter().flat_map(|n| cases.map(|it| (n, it)))
     {
+        println!("{edges} edges, at {writer}, beside {stragglers:?}");
         let mut world = settled(edges)?;
         let stamp = world.prepare_add(slow, 100)?;
         stragglers.iter().for_each(|&it| world.node(it).turn_ms = 320);
@@ -159,7 +160,7 @@ fn no_edge_is_current_without_a_safe_add_that_no_prompt_keeper_has() -> Result<(
         while world.commit(writer, &stamp)? != Told::Safe {}
         world.node(slow).turn_ms = 2800;
         let adds = &mut Adds(vec![world.now; 100]);
-        assert!(adds.watch(&mut world, B, 12_000)?.contains(&third), "at {writer} of {edges}");
+        assert!(adds.watch(&mut world, B, 12_000)?.contains(&third));
         world.network.filters.clear();
         adds.watch(&mut world, B, 5000)?;
     }

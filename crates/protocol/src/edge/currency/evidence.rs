@@ -123,8 +123,9 @@ impl Edge {
         };
         let mut updates_ms = lacked_ms(lead.updates_ms, &lead.batches, lead.unnamed_ms);
         // What a slow edge leaves to its mates must be able to come from those.
-        let are_mates_heard = !self.neighbours.mates.contains(&from)
-            || self.neighbours.mates.iter().all(|&it| self.currency.is_speaking(it));
+        let mates = &self.neighbours.mates;
+        let are_mates_heard = !mates.contains(&from)
+            || mates.len() > 1 && mates.iter().all(|&it| self.currency.is_speaking(it));
         let safe = lead.safe.as_ref().filter(|_| are_mates_heard);
         let safe_ms = safe.map(|it| lacked_ms(it.age_ms, &it.named, it.unnamed_age_ms));
         if updates_ms > 0

@@ -413,13 +413,13 @@ impl Cells {
         let kind = Cell { tally, lane, key: 0.into() }.kind(&self.app);
         let Some(kind) = kind.filter(|_| self.is_live(tally)) else { return Vec::new() };
         let (most, known) = (kind.total_max(), self.small(tally, lane));
-        // A number for a key without a slot goes to a place in front of the first.
-        let (mut by_slot, mut unknown) = (vec![0; 1 + self.len()], 0);
+        let (mut by_slot, mut unknown) = (vec![0; self.len().next_multiple_of(PAGE)], 0);
         for (&slot, &total) in known.iter().zip(numbers) {
-            by_slot[slot as usize] = if total <= most { total } else { 0 };
-            unknown |= if slot == 0 { total } else { 0 };
+            match by_slot.get_mut(slot.wrapping_sub(1) as usize) {
+                Some(place) => *place = if total <= most { total } else { 0 },
+                None => unknown |= total,
+            }
         }
-        by_slot.remove(0);
         let new_from = if unknown > 0 { 0 } else { known.len() };
         for (key, &total) in numbers.iter().enumerate().skip(new_from) {
             if (1..=most).contains(&total)
@@ -427,7 +427,7 @@ impl Cells {
             {
                 let slot =
                     self.slot(Cell { tally, lane, key: (key as i64).into() }, kind.combine());
-                by_slot.resize(self.len(), 0);
+                by_slot.resize(self.len().next_multiple_of(PAGE), 0);
                 by_slot[slot as usize] = if Some(slot) == self.discarding { 0 } else { total };
             }
         }

@@ -193,7 +193,7 @@ impl Tree {
             let mut has_risen = self.merge(place, &totals.rest);
             for lane in &totals.lanes {
                 let by_slot = self.cells.resolve_lane(lane);
-                has_risen |= self.raise_all(place, &by_slot);
+                has_risen |= self.raise_all(place, by_slot);
             }
             // A record that has most of a node's totals may as well replace the one before.
             let is_whole = self.nodes[place].is_own

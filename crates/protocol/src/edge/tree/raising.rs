@@ -20,10 +20,13 @@ impl Tree {
             let place = self.path[step];
             let Totals { sums, unclimbed, .. } = &mut self.nodes[place];
             let (sums, pages) = (std::mem::take(sums), Vec::from_iter(unclimbed.take_pages()));
-            let mut few = Vec::new();
+            let (mut few, mut totals) = (Vec::new(), [0; PAGE]);
             for (page, bits) in pages {
                 match bits.count_ones() {
-                    DENSE_SLOTS.. => _ = self.raise_page(place, page, sums.page(page)),
+                    DENSE_SLOTS.. => {
+                        sums.read_page(page, &mut totals);
+                        self.raise_page(place, page, &mut totals);
+                    }
                     _ => few.extend(slots_of(page, bits)),
                 }
             }
@@ -42,21 +45,21 @@ impl Tree {
         if totals.size_hint().0 < PAGE || totals.size_hint().0 < self.cells.many() {
             return self.raise_each(place, totals);
         }
-        let mut by_slot = vec![0; self.cells.len()];
+        let mut by_slot = vec![0; self.cells.len().next_multiple_of(PAGE)];
         totals.for_each(|(slot, total)| {
             // A vector has zeros beyond the last slot.
             if let Some(most) = by_slot.get_mut(slot as usize) {
                 *most = total.max(*most);
             }
         });
-        self.raise_all(place, &by_slot)
+        self.raise_all(place, by_slot)
     }
 
     /// The same with a total for each slot.
-    pub(super) fn raise_all(&mut self, place: usize, by_slot: &[u64]) -> bool {
-        (0..).zip(by_slot.chunks(PAGE)).fold(false, |has_risen, (page, some)| {
-            let mut totals = [0; PAGE];
-            totals[..some.len()].copy_from_slice(some);
+    pub(super) fn raise_all(&mut self, place: usize, mut by_slot: Vec<u64>) -> bool {
+        by_slot.resize(by_slot.len().next_multiple_of(PAGE), 0);
+        let pages = (0..).zip(by_slot.as_chunks_mut().0);
+        pages.fold(false, |has_risen, (page, totals)| {
             has_risen | self.raise_page(place, page, totals)
         })
     }
@@ -84,8 +87,9 @@ impl Tree {
         has_risen
     }
 
-    fn raise_page(&mut self, place: usize, page: u32, mut after: Page) -> bool {
-        let (before, bits) = self.nodes[place].raise_page(page, &mut after, self.tick);
+    fn raise_page(&mut self, place: usize, page: u32, after: &mut Page) -> bool {
+        let mut before = [0; PAGE];
+        let bits = self.nodes[place].raise_page(page, &mut before, after, self.tick);
         if bits == 0 {
             return false;
         }
@@ -93,7 +97,8 @@ impl Tree {
         match self.nodes[place].parent.map(|parent| &mut self.nodes[parent]) {
             Some(Totals { sums, unclimbed, .. }) => {
                 if self.cells.are_sums(page) {
-                    let mut all = sums.page(page);
+                    let mut all = [0; PAGE];
+                    sums.read_page(page, &mut all);
                     all.iter_mut()
                         .zip(rises)
                         .for_each(|(it, by)| *it = Combine::Sum.apply(*it, by));
@@ -133,16 +138,16 @@ impl Tree {
         let mut overlaid = SlotSet::default();
         self.overlay.slots().for_each(|slot| overlaid.insert(slot));
         let root = &self.nodes[self.nodes.len() - 1].values;
-        let mut by_slot = vec![[0; PAGE]; self.cells.len().div_ceil(PAGE)];
+        let mut by_slot = vec![0; self.cells.len().next_multiple_of(PAGE)];
         for (page, bits) in slots.take_pages() {
-            let totals = &mut by_slot[page as usize];
-            *totals = root.page(page);
+            let totals = &mut by_slot.as_chunks_mut().0[page as usize];
+            root.read_page(page, totals);
             for slot in slots_of(page, exceptions.bits_of(page) | overlaid.bits_of(page)) {
                 let at = slot as usize % PAGE;
                 totals[at] = if bits >> at & 1 == 1 { total(slot) } else { 0 };
             }
         }
-        self.cells.raise_all(replica, by_slot.as_flattened());
+        self.cells.raise_all(replica, &by_slot);
     }
 }
 
@@ -165,7 +170,7 @@ mod tests {
     use crate::{Cell, EdgeId, Layout, MemoryStorage, Tuning};
 
     const SQL: &str = "CREATE TABLE a (k BIGINT PRIMARY KEY, n COUNTER);
-                       CREATE TABLE b (k BIGINT PRIMARY KEY, n MAX);";
+                       CREATE TABLE b (k BIGINT PRIMARY KEY, n MAXIMUM);";
 
     /// Its first pages have only sums, and the others maxima too.
     fn tree(app: &Arc<App>) -> Tree {

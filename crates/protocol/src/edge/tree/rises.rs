@@ -163,8 +163,9 @@ impl LaneModel {
     fn split(&self, totals: &[u64]) -> (Vec<u64>, Vec<u64>) {
         let (mut rises, mut rest) = (vec![0; self.rates.len().max(totals.len())], Vec::new());
         for (page, (rises, some)) in rises.chunks_mut(PAGE).zip(totals.chunks(PAGE)).enumerate() {
-            let last = self.totals.page(page as u32);
-            for (at, ((rise, &total), last)) in rises.iter_mut().zip(some).zip(last).enumerate() {
+            let mut last = [0; PAGE];
+            self.totals.read_page(page as u32, &mut last);
+            for (at, ((rise, &total), &last)) in rises.iter_mut().zip(some).zip(&last).enumerate() {
                 let is_rise = (0 < last) & (last < total);
                 *rise = select_unpredictable(is_rise, total.wrapping_sub(last), 0);
                 if !is_rise & (total > 0) {
@@ -186,19 +187,22 @@ impl LaneModel {
         mut rise_of: impl FnMut(usize, u32) -> u64,
         mut rose: impl FnMut(&[u64], &[u64]),
     ) -> u64 {
-        let mut checksum = 0_u64;
+        let (mut checksum, mut totals) = (0_u64, [0; PAGE]);
+        let (mut guesses, mut rises, mut capped) = ([0; PAGE], [0; PAGE], [0; PAGE]);
         for (page, rates) in self.rates.chunks_mut(PAGE).enumerate() {
-            let (mut totals, mut rises) = (self.totals.page(page as u32), [0; PAGE]);
-            let keys = totals.iter_mut().zip(&mut rises).zip(&*rates).enumerate();
-            for (at, ((total, rise), &rate)) in keys {
-                if *total > 0 {
-                    *rise = rise_of(page * PAGE + at, (widen(rate) * scale + 0.25) as u32);
-                    *total = total.saturating_add(*rise);
-                }
-                checksum = (checksum.rotate_left(23) ^ *total).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            self.totals.read_page(page as u32, &mut totals);
+            // Each code's place depends on the one before, so all else is done in loops of its own.
+            for (guess, &rate) in guesses.iter_mut().zip(&*rates) {
+                *guess = (widen(rate) * scale + 0.25) as u32;
             }
-            let capped = rises.map(|rise| rise.min(i32::MAX as u64) as i32);
-            for (rate, rise) in rates.iter_mut().zip(capped) {
+            for at in 0..rates.len().min(PAGE) {
+                let rise = if totals[at] > 0 { rise_of(page * PAGE + at, guesses[at]) } else { 0 };
+                let total = totals[at].saturating_add(rise);
+                (totals[at], rises[at], capped[at]) =
+                    (total, rise, rise.min(i32::MAX as u64) as i32);
+                checksum = (checksum.rotate_left(23) ^ total).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            }
+            for (rate, &rise) in rates.iter_mut().zip(&capped) {
                 // The small constant keeps a rate from decaying into subnormal numbers, which are slow.
                 *rate = ((widen(*rate) * DECAY + rise as f32 + 1e-6).to_bits() >> 16) as u16;
             }

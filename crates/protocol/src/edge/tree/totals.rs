@@ -122,17 +122,23 @@ impl Totals {
         has_risen
     }
 
-    /// The same for a whole page, whose `totals` become what it now has. Gives those from before,
-    /// and a bit for each that has risen.
+    /// The same for a whole page, whose `totals` become what it now has. Gives a bit for each that has risen.
     #[inline]
-    pub fn raise_page(&mut self, page: u32, totals: &mut Page, tick: u32) -> (Page, u64) {
-        let (before, mut bits) = (self.values.page(page), 0);
-        for (total, &before) in totals.iter_mut().zip(&before).rev() {
+    pub fn raise_page(
+        &mut self,
+        page: u32,
+        before: &mut Page,
+        totals: &mut Page,
+        tick: u32,
+    ) -> u64 {
+        self.values.read_page(page, before);
+        let mut bits = 0;
+        for (total, &before) in totals.iter_mut().zip(&*before).rev() {
             bits = bits << 1 | u64::from(*total > before);
             *total = before.max(*total);
         }
         if bits == 0 {
-            return (before, 0);
+            return 0;
         }
         self.values.set_page(page, totals);
         if self.followed_from.is_some() {
@@ -148,7 +154,7 @@ impl Totals {
             }
         }
         (self.last_changed_at, self.is_unsaved) = (tick, true);
-        (before, bits)
+        bits
     }
 
     #[inline]

@@ -65,14 +65,10 @@ impl<T: Copy + Default> Vector<T> {
         }
     }
 
+    /// The numbers from the first of a page on, as far as any are written.
     #[inline]
-    fn page(&self, page: u32) -> [T; PAGE] {
-        let rest = self.0.get(page as usize * PAGE..).unwrap_or_default();
-        rest.first_chunk().copied().unwrap_or_else(|| {
-            let mut numbers = [T::default(); PAGE];
-            numbers[..rest.len()].copy_from_slice(rest);
-            numbers
-        })
+    fn starting_at(&self, page: u32) -> &[T] {
+        self.0.get(page as usize * PAGE..).unwrap_or_default()
     }
 
     #[inline]
@@ -111,9 +107,14 @@ impl Counts {
     }
 
     #[inline]
-    pub fn page(&self, page: u32) -> Page {
-        let (low, high) = (self.low.page(page), self.high.page(page));
-        std::array::from_fn(|at| u64::from(high[at]) << 32 | u64::from(low[at]))
+    pub fn read_page(&self, page: u32, counts: &mut Page) {
+        let lows = self.low.starting_at(page);
+        counts.iter_mut().zip(lows).for_each(|(count, &low)| *count = low.into());
+        if lows.len() < PAGE {
+            counts[lows.len()..].fill(0);
+        }
+        let highs = self.high.starting_at(page);
+        counts.iter_mut().zip(highs).for_each(|(count, &high)| *count |= u64::from(high) << 32);
     }
 
     /// No count may be less than it was.

@@ -399,6 +399,7 @@ impl Ledgers {
         self.send_copies(tree, io);
         self.retry_overdue(io);
         self.run_retries(io);
+        self.press_undelivered(io);
         self.find_stand_ins(io);
         self.find_third_disks(io);
         let receipts = self.make_receipts(tree, io);

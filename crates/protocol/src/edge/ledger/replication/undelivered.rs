@@ -4,19 +4,23 @@
 //! delivered late still has the whole tree to climb, so the watermark stays put for as long as that may take.
 //!
 //! Mates do not wait for a keeper that is slow or has stalled. So a batch that only such a keeper has is not delivered yet.
+//! One late batch takes "current" from every edge, so none waits in the queue of a single keeper.
 //!
 //! Invariant: only the silence of its keepers excuses a batch, and not even that if a safe edit waits for its adds.
-//! A slow carrier is also excused the batches that are not safe, and those that a prompt edge owes too.
+//! A carrier's own slowness is excused too, for a batch that is not safe, or that a prompt edge also owes.
 //! Cost: a pass over these batches in each turn, or in each round if they are many.
 
 use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
 
 use crate::{
     EdgeId, Layout, Millis,
     batch::BatchId,
     edge::{
         Io,
-        ledger::{Holding, Ledgers, RetryKind},
+        lag::DELAY_MAX_MS,
+        ledger::{Holding, Ledgers, Offered, PendingLog, RetryKind},
         links::Links,
         tuning::{AGE_MAX_MS, REQUEST_MS, ROUND_MS},
     },
@@ -24,6 +28,10 @@ use crate::{
 
 /// Up to so many are looked at in each turn.
 const FEW: usize = 64;
+/// A batch that has been owed for so long is sent to another keeper too. Both others are tried before it is late.
+const PRESS_MS: Millis = 550;
+/// More of one ledger are a backlog, which is late anyway, and must not be sent three times.
+const PRESSED_MAX: usize = 32;
 
 #[derive(Default)]
 pub(in crate::edge::ledger) struct Undelivered {
@@ -32,6 +40,9 @@ pub(in crate::edge::ledger) struct Undelivered {
     since: Option<Millis>,
     /// Since when some have been owed that were late, and until when their totals may be on the way.
     late: Option<(Millis, Millis)>,
+    reviewed_at: Millis,
+    /// Those that this turn is to send to another keeper.
+    overdue: Vec<BatchId>,
 }
 
 struct Carried {
@@ -40,6 +51,8 @@ struct Carried {
     ties_a_count: Option<bool>,
     /// A keeper has it, and has said that this will not do.
     is_stranded: bool,
+    /// The keepers that it has been sent to out of turn.
+    pressed: SmallVec<[EdgeId; 2]>,
 }
 
 impl Undelivered {
@@ -48,6 +61,7 @@ impl Undelivered {
             came_at: now,
             ties_a_count: None,
             is_stranded: false,
+            pressed: SmallVec::new(),
         })
     }
 
@@ -79,32 +93,68 @@ impl Ledgers {
 
     /// Must come in each turn, before any hello or report.
     pub fn review_undelivered(&mut self, is_new_round: bool, links: &Links, now: Millis) {
-        if !is_new_round && self.undelivered.batches.len() > FEW {
+        let gap_ms = now - std::mem::replace(&mut self.undelivered.reviewed_at, now).min(now);
+        let stall_ms = if gap_ms >= DELAY_MAX_MS { gap_ms } else { 0 };
+        if !is_new_round && stall_ms == 0 && self.undelivered.batches.len() > FEW {
             return;
         }
-        let Self { undelivered, pending, books, .. } = self;
-        let is_carried = |id: BatchId| pending.get(id).is_some() && !books.contains_key(&id.ledger);
-        undelivered.batches.retain(|&id, _| is_carried(id));
-        let owed = self.undelivered.batches.iter().filter(|(id, _)| self.can_count(id.ledger));
-        let since = owed.filter_map(|(&id, &Carried { came_at, ties_a_count, is_stranded })| {
-            if ties_a_count == Some(true) {
-                return Some(came_at);
+        let mut batches = std::mem::take(&mut self.undelivered.batches);
+        batches.retain(|&id, _| self.holds(id) && !self.keeps(id.ledger));
+        let mut owed = Vec::new();
+        for (&id, carried) in batches.iter_mut().filter(|(id, _)| self.can_count(id.ledger)) {
+            if carried.ties_a_count == Some(true) {
+                owed.push((id, carried.came_at, false));
+                continue;
             }
-            let is_owed_elsewhere = || {
-                !is_stranded && links.confirmations.holders(id).any(|it| !links.is_straggler(it))
-            };
-            if links.is_excused() && (self.pending.is_lone(id) || is_owed_elsewhere()) {
-                return None;
+            if (stall_ms > 0 || links.is_excused()) && self.may_leave(id, carried, links) {
+                let excused_until =
+                    if links.is_excused() { now } else { carried.came_at + stall_ms };
+                carried.came_at = excused_until.min(now);
             }
             let answering = self.lacking(id, links).filter_map(|it| links.answering_since(it, now));
-            Some(answering.min()?.max(came_at))
-        });
-        self.undelivered.since = since.min();
+            let Some(since) = answering.min().map(|it| it.max(carried.came_at)) else { continue };
+            let presses = carried.pressed.len() as Millis;
+            owed.push((id, since, presses < 2 && since + (presses + 1) * PRESS_MS <= now));
+        }
+        let few =
+            owed.chunk_by(|a, b| a.0.ledger == b.0.ledger).filter(|it| it.len() <= PRESSED_MAX);
+        self.undelivered.overdue = few.flatten().filter(|it| it.2).map(|it| it.0).collect();
+        self.undelivered.since = owed.iter().map(|it| it.1).min();
+        self.undelivered.batches = batches;
         let Undelivered { since, late, .. } = &mut self.undelivered;
         late.take_if(|&mut (_, until)| until <= now);
         // Until then its client waits for a keeper's answer.
         if let Some(since) = since.filter(|&it| it + REQUEST_MS <= now) {
             *late = Some((late.map_or(since, |it| it.0.min(since)), now + AGE_MAX_MS));
+        }
+    }
+
+    /// Whether nobody needs this edge's word on a batch: it is not safe, or another edge owes it too.
+    fn may_leave(&self, id: BatchId, carried: &Carried, links: &Links) -> bool {
+        let mut holders = links.confirmations.holders(id);
+        self.pending.is_lone(id)
+            || !carried.is_stranded && holders.any(|it| !links.is_straggler(it))
+    }
+
+    /// Sends each overdue batch to a keeper that has not been asked, ahead of whatever waits for that one.
+    pub(super) fn press_undelivered(&mut self, io: &mut Io) {
+        for id in std::mem::take(&mut self.undelivered.overdue) {
+            let asked = self.pending.get(id).and_then(|held| held.asking);
+            let lacking = Vec::from_iter(self.lacking(id, io.links));
+            let keepers = self.keepers_to_try(id.ledger, io);
+            let Some(Carried { pressed, .. }) = self.undelivered.batches.get_mut(&id) else {
+                continue;
+            };
+            let is_untried =
+                |it: &EdgeId| lacking.contains(it) && Some(*it) != asked && !pressed.contains(it);
+            let mut untried = keepers.into_iter().filter(is_untried);
+            if let Some(keeper) = untried.find(|&it| !io.links.is_clogged(it, io.now))
+                && let Some(batch) = PendingLog::load(id, io.disk)
+            {
+                io.note("batches_sent_to_another_keeper");
+                pressed.push(keeper);
+                self.offers.entry(keeper).or_default().push(Offered::Batch(batch));
+            }
         }
     }
 
