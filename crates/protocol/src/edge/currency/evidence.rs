@@ -125,7 +125,10 @@ impl Edge {
         // What a slow edge leaves to its mates must be able to come from those.
         let mates = &self.neighbours.mates;
         let are_mates_heard = !mates.contains(&from)
-            || mates.len() > 1 && mates.iter().all(|&it| self.currency.is_speaking(it));
+            || mates.len() > 1
+                && mates.iter().all(|&it| {
+                    self.currency.is_speaking(it) || self.silences.is_missed_by(from, it)
+                });
         let safe = lead.safe.as_ref().filter(|_| are_mates_heard);
         let safe_ms = safe.map(|it| lacked_ms(it.age_ms, &it.named, it.unnamed_age_ms));
         if updates_ms > 0

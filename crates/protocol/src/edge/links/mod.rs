@@ -92,6 +92,8 @@ struct Peer {
     /// As of its last hello.
     is_caught_up: bool,
     is_straggling: bool,
+    /// Its run has followed another, and has yet to say that it is current.
+    is_returning: bool,
     /// Until when it is known to hear us too.
     alive_until: Millis,
     /// What is left of [`HEALING_MS`] since the link came alive. It passes half as fast at a slow edge.
@@ -239,6 +241,7 @@ impl Links {
             // The first run to be heard needs no proof: a connection does not outlive this process,
             // so that run was alive after this one began.
             peer.may_be_dead = previous.is_some();
+            peer.is_returning = previous.is_some();
             (peer.alive_until, peer.fresh_until, peer.answering) = (0, 0, 0..0);
             if previous.is_some() {
                 self.parcels.forget(from);
@@ -303,6 +306,7 @@ impl Links {
         let peer = self.peers.entry(from).or_default();
         peer.is_caught_up = hello.is_caught_up && !hello.is_backlogged;
         peer.is_straggling = hello.is_straggling;
+        peer.is_returning &= hello.is_stale;
         if hello.needs_you {
             peer.needs_us_until = now + SILENCE_MS + self.patience_ms;
         }
@@ -356,6 +360,11 @@ impl Links {
     /// Whether the last hello from `edge` said that it is a [straggler](Straggling).
     pub fn is_straggler(&self, edge: EdgeId) -> bool {
         self.peers.get(&edge).is_some_and(|peer| peer.is_straggling)
+    }
+
+    /// Whether `edge` has started again, and has not been current since. Its totals are then as old as its absence.
+    pub fn is_returning(&self, edge: EdgeId) -> bool {
+        self.peers.get(&edge).is_some_and(|peer| peer.is_returning)
     }
 
     /// Whether `edge` has just said that it hears this one, and is no straggler.

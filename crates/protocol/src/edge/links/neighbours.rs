@@ -192,7 +192,7 @@ impl Neighbours {
     }
 
     /// Gives each subtree a live contact if it has one: the preferred, or else the present one.
-    /// An edge that is catching up has old totals to report, so any other goes before it. So does a straggler,
+    /// An edge that is catching up or returning has old totals to report, so any other goes before it. So does a straggler,
     /// unless this edge is one too: nobody waits for its totals then, and a new contact would only add to its work.
     pub fn choose(&mut self, links: &Links, now: Millis) {
         for sibling in &mut self.siblings {
@@ -200,7 +200,9 @@ impl Neighbours {
             let mut choices = usual.clone().chain(&sibling.edges);
             let prompt = usual
                 .chain(sibling.edges.iter().take_while(|_| !links.straggling.is_on()))
-                .find(|&&edge| links.is_serving(edge, now) && !links.is_straggler(edge));
+                .find(|&&it| {
+                    links.is_serving(it, now) && !links.is_straggler(it) && !links.is_returning(it)
+                });
             let serving = prompt.or_else(|| choices.clone().find(|&&it| links.is_serving(it, now)));
             let contact =
                 serving.or_else(|| choices.find(|&&edge| links.is_alive(edge, now))).copied();
