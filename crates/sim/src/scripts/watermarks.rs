@@ -158,7 +158,7 @@ fn no_edge_is_current_without_a_safe_add_that_no_prompt_keeper_has() -> Result<(
             world.network.filters.insert(route, has_batch);
         }
         while world.commit(writer, &stamp)? != Told::Safe {}
-        world.node(slow).turn_ms = 2800;
+        world.node(slow).turn_ms = 1500;
         let adds = &mut Adds(vec![world.now; 100]);
         assert!(adds.watch(&mut world, B, 12_000)?.contains(&third));
         world.network.filters.clear();
