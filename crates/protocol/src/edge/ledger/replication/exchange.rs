@@ -402,7 +402,8 @@ impl Ledgers {
         self.press_undelivered(io);
         self.find_stand_ins(io);
         self.find_third_disks(io);
-        let receipts = self.make_receipts(tree, io);
+        let mut receipts = self.make_receipts(tree, io);
+        receipts.extend(self.warn_stand_ins(tree, io));
         for (to, offers) in std::mem::take(&mut self.offers) {
             let mut offers = offers.into_iter().peekable();
             while offers.peek().is_some() {

@@ -16,12 +16,14 @@ use smallvec::SmallVec;
 
 use crate::{
     EdgeId, Layout, Millis,
-    batch::BatchId,
+    batch::{Batch, BatchId},
     edge::{
         Io,
         lag::DELAY_MAX_MS,
         ledger::{Holding, Ledgers, Offered, PendingLog, RetryKind},
-        links::Links,
+        links::{Links, Session},
+        message::Message,
+        tree::Tree,
         tuning::{AGE_MAX_MS, REQUEST_MS, ROUND_MS},
     },
 };
@@ -199,6 +201,27 @@ impl Ledgers {
     pub(super) fn is_sole(&self, id: BatchId, io: &Io) -> bool {
         self.is_unshared(id, io.links)
             && self.mates_for(id).iter().any(|&mate| io.links.is_prompt(mate, io.now))
+    }
+
+    /// What follows this turn's offers to stand-ins, where no mate has the batch. A stand-in must owe that before it is safe.
+    pub(super) fn warn_stand_ins(&self, tree: &Tree, io: &mut Io) -> Vec<(EdgeId, Message)> {
+        let mut warnings = Vec::new();
+        for (&to, offers) in &self.offers {
+            let mut holdings = Vec::new();
+            for offer in offers {
+                if let Offered::Batch(Batch { id, .. }) = *offer
+                    && !self.is_keeper(to, id.ledger)
+                    && (self.is_sole(id, io)
+                        || io.links.straggling.is_on() && self.is_stranded(id, io))
+                {
+                    holdings.push(self.holding(to, id, false, tree, io));
+                }
+            }
+            if !holdings.is_empty() {
+                warnings.push((to, Message::Have(Session::default(), holdings)));
+            }
+        }
+        warnings
     }
 
     /// A keeper has just said that it [alone](Self::is_sole) has a carried batch. That is owed from now on, and
