@@ -299,9 +299,7 @@ impl Ledgers {
         if on_disk {
             self.undrained.remove(&id);
         }
-        if holding.is_sole {
-            self.note_sole(id, io);
-        }
+        self.note_keepers_word(holding, io);
         let mut others = self.keepers_to_try(id.ledger, io).into_iter().filter(|&it| it != keeper);
         let copied = self.pending.get_mut(id).filter(|_| holding.is_copied);
         let is_first_copy = copied.is_some_and(|it| *it.copied_by.get_or_insert(keeper) == keeper);

@@ -67,8 +67,12 @@ impl Undelivered {
         })
     }
 
-    pub fn remove(&mut self, id: BatchId) {
-        self.batches.remove(&id);
+    /// `keeper` is confirming a batch. To repeat that is no news, if it is stranded there.
+    pub fn note_delivery(&mut self, id: BatchId, keeper: EdgeId, links: &Links) {
+        let is_repeated = || links.confirmations.holders(id).any(|it| it == keeper);
+        if self.batches.get(&id).is_some_and(|it| !(it.is_stranded && is_repeated())) {
+            self.batches.remove(&id);
+        }
     }
 }
 
@@ -224,10 +228,14 @@ impl Ledgers {
         warnings
     }
 
-    /// A keeper has just said that it [alone](Self::is_sole) has a carried batch. That is owed from now on, and
-    /// asked about again well before it is late.
-    pub(super) fn note_sole(&mut self, id: BatchId, io: &Io) {
-        if let Some(held) = self.pending.get_mut(id)
+    /// Takes a keeper's answer about a carried batch. One that it [alone](Self::is_sole) has is owed from now
+    /// on, and asked about again well before it is late.
+    pub(super) fn note_keepers_word(&mut self, holding: &Holding, io: &Io) {
+        let id = holding.id;
+        if holding.on_disk && !holding.is_stranded {
+            self.undelivered.batches.remove(&id);
+        }
+        if let Some(held) = self.pending.get_mut(id).filter(|_| holding.is_sole)
             && keepers_with(id, &self.layout, io.links) < 2
         {
             held.waits = 0;

@@ -279,10 +279,10 @@ impl Ledgers {
 
     /// `peer` has said that a batch is on its disk.
     pub(in crate::edge::ledger) fn note_holder(&mut self, peer: EdgeId, id: BatchId, io: &mut Io) {
-        io.links.confirmations.note(peer, Written::Batch(id));
         if self.is_keeper(peer, id.ledger) {
-            self.undelivered.remove(id);
+            self.undelivered.note_delivery(id, peer, io.links);
         }
+        io.links.confirmations.note(peer, Written::Batch(id));
         let Some(place) = self.barrier.places.get(&id).filter(|_| self.is_durable(id, io.links))
         else {
             return;
