@@ -141,10 +141,10 @@ impl Edge {
         let edits = has_same_edits.then(DotSet::new).or_else(|| lead.edits.clone());
         let sent_at = sent_after.saturating_add(lead.heard_ago_ms).min(now);
         // A slow edge has read little lately, so it cannot prove when it wrote this. But a write that has
-        // become safe since has a second holder, which owes it.
+        // become safe since has a second holder, which owes it. Only an old debt is dated as usual.
         let came_at = now - self.links.heard_ago_ms(from, now);
-        let as_of =
-            sent_at.checked_sub(updates_ms).max(safe_ms.and_then(|it| came_at.checked_sub(it)));
+        let safe_as_of = |it| (if it < DETOUR_MS { came_at } else { sent_at }).checked_sub(it);
+        let as_of = sent_at.checked_sub(updates_ms).max(safe_ms.and_then(safe_as_of));
         let Evidence { awaited, carried_since, unburdened_at, .. } =
             self.currency.peers.entry(from).or_default();
         let carried_at = if safe.is_some() { came_at } else { sent_at };

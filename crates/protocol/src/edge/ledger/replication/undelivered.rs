@@ -51,7 +51,9 @@ struct Carried {
     came_at: Millis,
     /// Whether one of its writes has both an edit and an add to a counter. `None` until that has been looked at.
     ties_a_count: Option<bool>,
-    /// A keeper has it, and has said that this will not do.
+    /// A keeper has it, and has said that no other may.
+    is_sole: bool,
+    /// That one has also said that it is slow, or reaches no other.
     is_stranded: bool,
     /// The keepers that it has been sent to out of turn.
     pressed: SmallVec<[EdgeId; 2]>,
@@ -62,15 +64,20 @@ impl Undelivered {
         self.batches.entry(id).or_insert(Carried {
             came_at: now,
             ties_a_count: None,
+            is_sole: false,
             is_stranded: false,
             pressed: SmallVec::new(),
         })
     }
 
-    /// `keeper` is confirming a batch. To repeat that is no news, if it is stranded there.
+    /// `keeper` is confirming a batch. To repeat that is no news, if it alone has it.
     pub fn note_delivery(&mut self, id: BatchId, keeper: EdgeId, links: &Links) {
         let is_repeated = || links.confirmations.holders(id).any(|it| it == keeper);
-        if self.batches.get(&id).is_some_and(|it| !(it.is_stranded && is_repeated())) {
+        if self
+            .batches
+            .get(&id)
+            .is_some_and(|it| !((it.is_sole || it.is_stranded) && is_repeated()))
+        {
             self.batches.remove(&id);
         }
     }
@@ -228,18 +235,14 @@ impl Ledgers {
         warnings
     }
 
-    /// Takes a keeper's answer about a carried batch. One that it [alone](Self::is_sole) has is owed from now
-    /// on, and asked about again well before it is late.
+    /// Takes a keeper's answer about a carried batch. One that it [alone](Self::is_sole) has is still owed to the others.
     pub(super) fn note_keepers_word(&mut self, holding: &Holding, io: &Io) {
         let id = holding.id;
-        if holding.on_disk && !holding.is_stranded {
+        if holding.on_disk && !holding.is_stranded && !holding.is_sole {
             self.undelivered.batches.remove(&id);
         }
-        if let Some(held) = self.pending.get_mut(id).filter(|_| holding.is_sole)
-            && keepers_with(id, &self.layout, io.links) < 2
-        {
-            held.waits = 0;
-            self.undelivered.insert(id, io.now);
+        if holding.is_sole && self.holds(id) && keepers_with(id, &self.layout, io.links) < 2 {
+            self.undelivered.insert(id, io.now).is_sole = true;
         }
     }
 
