@@ -211,7 +211,10 @@ impl Ledgers {
     /// Whether no other keeper may have a batch, and one would excuse this keeper if it stalled now.
     pub(super) fn is_sole(&self, id: BatchId, io: &Io) -> bool {
         self.is_unshared(id, io.links)
-            && self.mates_for(id).iter().any(|&mate| io.links.is_prompt(mate, io.now))
+            && self
+                .mates_for(id)
+                .iter()
+                .any(|&it| io.links.is_alive(it, io.now) && !io.links.is_straggler(it))
     }
 
     /// What follows this turn's offers to stand-ins, where no mate has the batch. A stand-in must owe that before it is safe.
