@@ -97,6 +97,8 @@ struct Peer {
     is_caught_up: bool,
     is_straggling: bool,
     is_ahead: bool,
+    /// Its run has followed another, and has yet to say that it is current.
+    is_returning: bool,
     /// Until when it is known to hear us too.
     alive_until: Millis,
     /// What is left of [`HEALING_MS`] since the link came alive. It passes half as fast at a slow edge.
@@ -249,7 +251,8 @@ impl Links {
             // The first run to be heard needs no proof: a connection does not outlive this process,
             // so that run was alive after this one began.
             peer.may_be_dead = previous.is_some();
-            (peer.alive_until, peer.fresh_until) = (0, 0);
+            peer.is_returning = previous.is_some();
+            (peer.alive_until, peer.fresh_until, peer.answering) = (0, 0, 0..0);
             if previous.is_some() {
                 self.parcels.forget(from);
             }
@@ -315,6 +318,7 @@ impl Links {
         peer.is_caught_up = hello.is_caught_up && !hello.is_backlogged;
         peer.is_straggling = hello.is_straggling;
         peer.is_ahead = hello.backlog_age_ms >= 2 * ROUND_MS;
+        peer.is_returning &= hello.is_stale;
         if hello.needs_you {
             peer.needs_us_until = now + SILENCE_MS + self.patience_ms;
         }
@@ -373,6 +377,22 @@ impl Links {
     /// Whether the last hello from `mate` said that this edge has for seconds lacked some of its batches.
     pub fn is_ahead(&self, mate: EdgeId) -> bool {
         self.peers.get(&mate).is_some_and(|peer| peer.is_ahead)
+    }
+
+    /// Whether `edge` has started again, and has not been current since. Its totals are then as old as its absence.
+    pub fn is_returning(&self, edge: EdgeId) -> bool {
+        self.peers.get(&edge).is_some_and(|peer| peer.is_returning)
+    }
+
+    /// Whether `edge` has just said that it hears this one, and is no straggler.
+    pub fn is_prompt(&self, edge: EdgeId, now: Millis) -> bool {
+        self.is_fresh(edge, now) && !self.is_straggler(edge)
+    }
+
+    /// Whether this edge straggles through its own delays. It then [answers only for](super::currency) the safe
+    /// writes that no prompt edge has.
+    pub fn is_excused(&self) -> bool {
+        self.straggling.is_on() && self.is_slow()
     }
 
     /// Whether `edge` straggles, and this edge does not. Among stragglers, to go around one only adds work.
@@ -534,7 +554,7 @@ impl Links {
         &mut self,
         barrier: u64,
         now: Millis,
-        mut clear: impl FnMut(&Self, EdgeId, &Message, u64, Millis) -> Clearance,
+        mut clear: impl FnMut(&Self, EdgeId, &mut Message, u64, Millis) -> Clearance,
     ) {
         let counted = self.counted.drain(..);
         self.withheld.extend(counted.map(|(to, message)| Withheld {
@@ -543,9 +563,9 @@ impl Links {
             barrier,
             since: now,
         }));
-        for held in std::mem::take(&mut self.withheld) {
+        for mut held in std::mem::take(&mut self.withheld) {
             let waited_ms = now - held.since;
-            match clear(self, held.to, &held.message, held.barrier, waited_ms) {
+            match clear(self, held.to, &mut held.message, held.barrier, waited_ms) {
                 Clearance::Free => self.send_resting(held.to, held.message, None, now),
                 Clearance::RestingOnReceiver { enclosed, ledgers } => {
                     if let Some(run) = self.peers.get(&held.to).and_then(|peer| peer.run) {

@@ -59,8 +59,10 @@ pub(in crate::edge) struct Holding {
     pub(in crate::edge::ledger) is_destroyed: bool,
     /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
     pub(in crate::edge::ledger) is_unpublished: bool,
-    /// From a keeper that can pass the batch on to no mate.
+    /// From a keeper that can pass the batch on to no mate, or may take long to.
     pub(in crate::edge::ledger) is_stranded: bool,
+    /// From a keeper that knows of no mate which has the batch, and that its mates would not wait for if it stalled.
+    pub(in crate::edge::ledger) is_sole: bool,
     /// For an inquiry: the updates that a sealed ledger has in doubt.
     pub(in crate::edge::ledger) in_doubt: Runs,
     /// For an inquiry: the totals of the batch's cells, in the subtree that the carrier sees them in.
@@ -222,6 +224,7 @@ impl Ledgers {
             is_destroyed,
             is_unpublished,
             is_stranded: is_carrier && self.is_stranded(id, io),
+            is_sole: is_carrier && self.is_sole(id, io),
             in_doubt: Runs::default(),
             totals: None,
         }
@@ -305,6 +308,7 @@ impl Ledgers {
         if on_disk {
             self.undrained.remove(&id);
         }
+        self.note_keepers_word(holding, io);
         let mut others = self.keepers_to_try(id.ledger, io).into_iter().filter(|&it| it != keeper);
         let copied = self.pending.get_mut(id).filter(|_| holding.is_copied);
         let is_first_copy = copied.is_some_and(|it| *it.copied_by.get_or_insert(keeper) == keeper);
@@ -420,9 +424,11 @@ impl Ledgers {
         self.send_copies(tree, io);
         self.retry_overdue(io);
         self.run_retries(io);
+        self.press_undelivered(io);
         self.find_stand_ins(io);
         self.find_third_disks(io);
-        let receipts = self.make_receipts(tree, io);
+        let mut receipts = self.make_receipts(tree, io);
+        receipts.extend(self.warn_stand_ins(tree, io));
         for (to, offers) in std::mem::take(&mut self.offers) {
             let mut offers = offers.into_iter().peekable();
             while offers.peek().is_some() {

@@ -257,6 +257,7 @@ impl Ledgers {
         self.barrier.receivers.remove(&peer);
         self.barrier.sums = Sums::default();
         for id in held {
+            self.ask_again_if_undelivered(id, peer, io);
             if self.shows(id) || self.has_edits(id) {
                 self.expose(id, io.now + DETOUR_MS, io);
             }
@@ -265,10 +266,10 @@ impl Ledgers {
 
     /// `peer` has said that a batch is on its disk.
     pub(in crate::edge::ledger) fn note_holder(&mut self, peer: EdgeId, id: BatchId, io: &mut Io) {
-        io.links.confirmations.note(peer, Written::Batch(id));
         if self.is_keeper(peer, id.ledger) {
-            self.undelivered.remove(id);
+            self.undelivered.note_delivery(id, peer, io.links);
         }
+        io.links.confirmations.note(peer, Written::Batch(id));
         let Some(place) = self.barrier.places.get(&id).filter(|_| self.is_durable(id, io.links))
         else {
             return;
@@ -428,6 +429,9 @@ impl Ledgers {
             Clearance::RestingOnReceiver { enclosed, ledgers: ledgers.collect() }
         };
         io.links.release(barrier, now, |links, to, message, place, waited_ms| {
+            if let Message::Have(_, holdings) = message {
+                holdings.iter_mut().for_each(|it| it.note_copies(&self.layout, links));
+            }
             enclose_bare_adds(clear(links, to, message, place, waited_ms), message, &bare)
         });
     }
