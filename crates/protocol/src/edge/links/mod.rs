@@ -442,10 +442,10 @@ impl Links {
 
     /// Orders the edges that could be asked the same, the likeliest to answer soon first.
     ///
-    /// Only a linked edge says that it is slow or catching up, or is seen to have just come back. Of any other, a late answer is the only sign.
+    /// Only a linked edge says that it is slow or catching up, or has just come back. Of any other, a late answer is the only sign.
     pub fn reluctance(&self, edge: EdgeId, now: Millis) -> impl Ord + use<> {
         let is_slow = |peer: &Peer| match now < peer.alive_until {
-            true => peer.is_straggling || !peer.is_caught_up || peer.healing_ms > 0,
+            true => peer.is_straggling || !peer.is_caught_up || peer.is_returning,
             false => now < peer.tardy_until,
         };
         (self.is_suspect(edge, now), self.peers.get(&edge).is_some_and(is_slow))

@@ -325,7 +325,9 @@ impl Ledgers {
             self.ask_keeper(id, next, RetryKind::Ask, io.now);
         } else if !folded.covers(id.run()) && !holding.is_copied {
             if let Some((retry, pause_ms)) = self.next_retry(id, on_disk) {
-                self.ask_keeper(id, keeper, retry, io.now + 2 * pause_ms);
+                // A batch that one keeper alone had would otherwise be sent to another before this asks again.
+                let pause_ms = if holding.is_sole { pause_ms } else { 2 * pause_ms };
+                self.ask_keeper(id, keeper, retry, io.now + pause_ms);
             }
         } else {
             self.end_wait(id, &self.mates_in(id.ledger), io.now);
