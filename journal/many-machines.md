@@ -84,3 +84,10 @@ One machine can offer 300 edges a fiftieth of the target, so these were written 
 3. At what share of 67,000 returns a second does that load pass?
 
 After the first two of those runs, a fourth was added. Are the slow edges slow because the load tool beside them takes their CPU, which no real phone does? So some runs confine the tools to three cores of each machine.
+
+## Questions for the third runs
+
+"Current" now follows [watermarks](watermarks.md), and nothing has run above 150 edges since. One machine cannot give 300 edges their load, nor has it slow hosts.
+
+1. Before the work on speed: where does an edge's time go among 300 at half of the target, and among 1,000 at the brief's load? When edges are not current, whose writes do they say are old?
+2. After it: do both loads pass, with their faults, and how soon do the edges agree? If 300 do not, what share of the target does?
