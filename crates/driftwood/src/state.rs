@@ -103,11 +103,9 @@ impl State {
         commit: Commit,
         call: impl FnOnce(&mut Core, &mut dyn Storage) -> Result<T, DeviceError>,
     ) -> Result<T, Error> {
-        if self.store.as_ref().is_some_and(Store::has_lost_only_log) {
-            (self.core, self.store) = (None, None);
-        }
+        self.close_unless_in_place();
         let mut core = self.take_core()?;
-        let resets = core.resets();
+        let (resets, writers) = (core.resets(), core.writers());
         let now = days::unix_s(&self.clock);
         let outcome = self.commit(commit, |disk| {
             // The call may bring the first SQL file that has a use for it.
@@ -115,6 +113,10 @@ impl State {
             call(&mut core, disk)
         })?;
         self.keep_spare(&core);
+        if core.writers() != writers {
+            self.store.iter_mut().for_each(Store::outdate_copies);
+            self.renew_copies(core.record_entry());
+        }
         self.queues.publish(core.take_changes());
         if core.resets() != resets {
             self.queues.reset().for_each(|relation| core.watch(relation));
@@ -131,6 +133,7 @@ impl State {
 
     /// Forgets a subscription, and loads the rest again.
     pub(crate) fn unsubscribe(&mut self, relation: RelationId) -> Result<(), Error> {
+        self.close_unless_in_place();
         let feed = self.core()?.holder().app().feed_of(relation);
         if self.core()?.subscribed().any(|held| held == feed) {
             let (core, commit) = (self.take_core()?, Commit::Now(Term::Lasting));
@@ -167,7 +170,7 @@ impl State {
         if std::mem::replace(&mut self.folded_at_trim, folded) != folded {
             self.store.iter_mut().for_each(Store::outdate_copies);
         }
-        self.renew_copies();
+        self.renew_copies(self.core.as_ref().and_then(|core| core.record_entry()));
         if let Err(error) = self.scrub_disk() {
             tracing::debug!(%error, "cannot scrub the database; the next sync tries again");
         }
@@ -177,8 +180,10 @@ impl State {
     }
 
     /// Damage that this meets is left for the call that needs the page.
-    fn renew_copies(&mut self) {
-        if let Some(Err(error)) = self.store.as_mut().map(Store::renew_copies) {
+    fn renew_copies(&mut self, record: Option<(Vec<u8>, Vec<u8>)>) {
+        let Some(store) = &mut self.store else { return };
+        record.iter().for_each(|(key, value)| store.copy_also(key, value));
+        if let Err(error) = store.renew_copies() {
             tracing::debug!(%error, "cannot renew the copy of the outbox");
         }
     }
@@ -209,6 +214,13 @@ impl State {
     /// Lets go of the store without closing it, which would write to the folder and unlock it.
     pub(crate) fn abandon(&mut self) {
         std::mem::forget(self.store.take());
+    }
+
+    /// The next load then finds what a fresh start would. Call it before the core is taken for a commit.
+    fn close_unless_in_place(&mut self) {
+        if self.store.as_ref().is_some_and(|it| it.has_lost_only_log() || it.is_overwritten()) {
+            (self.core, self.store) = (None, None);
+        }
     }
 
     fn commit<T>(
@@ -263,6 +275,10 @@ impl State {
 
     /// The core, at the clock's date.
     fn take_core(&mut self) -> Result<Box<Core>, Error> {
+        let is_other_day = |it: &Core| it.uses_days() && it.is_other_day(days::unix_s(&self.clock));
+        if self.core.as_deref().is_none_or(is_other_day) {
+            self.close_unless_in_place();
+        }
         let mut core = self.take_or_load_core()?;
         core.set_uptime(self.store.as_ref().and_then(Store::uptime));
         if core.uses_days() {
@@ -330,7 +346,7 @@ impl State {
         if may_have_gone_back {
             core.suspect_rollback();
         }
-        self.renew_copies();
+        self.renew_copies(core.record_entry());
         self.keep_spare(&core);
         self.queues.reset().for_each(|relation| core.watch(relation));
         Ok(core)
