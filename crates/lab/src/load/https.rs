@@ -121,7 +121,8 @@ pub fn connector(cluster: &ClusterFolder) -> anyhow::Result<TlsConnector> {
     #[allow(deprecated, reason = "a light phone must shake hands as the device library does")]
     let mut provider = rustls::crypto::ring::default_provider();
     // The default offers P-384 first, which is slow, and which edges answer with a round trip more.
-    provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+    // aws-lc's X25519 sends the same as ring's, in about half the time.
+    provider.kx_groups = vec![rustls::crypto::aws_lc_rs::kx_group::X25519];
     let provider = Arc::new(provider);
     let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
     let mut config = rustls::ClientConfig::builder_with_provider(provider)

@@ -53,7 +53,7 @@ pub struct Header {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are as the variants say")]
 pub enum Event {
-    /// The batch is about to leave its phone for the first time. This is on disk before it does.
+    /// The batch is about to leave its phone for the first time, or may have left it before a power cut.
     Sent { sync: u32 },
     /// The phone has its list, and was told that its impressions are safe.
     Finished { sync: u32, tries: Vec<Try>, list: Changes, is_current: bool },

@@ -1,7 +1,8 @@
 //! The file to which a machine appends what it does, and from which it resumes.
 //!
 //! Invariant: nothing is sent before the journal that announces it is on disk. So a power cut can
-//! take only the news of an answer, and then the phone asks again.
+//! take only the news of an answer, and then the phone asks again. Batches are announced a little
+//! ahead, many with one fsync. One that was due when the journal ended may have been sent.
 
 use std::{
     collections::BTreeMap,
@@ -52,8 +53,10 @@ struct Tail {
 pub enum Entry {
     /// When the load starts, in Unix time.
     Start { unix_ms: i64 },
-    /// When a light phone's batch is sent, this has its outbox too.
-    Event { at_ms: i64, event: Event, outbox: Option<Vec<u8>> },
+    /// A batch may be sent from `due_ms` on. It has the outbox, if its phone is light.
+    Announced { sync: u32, due_ms: i64, outbox: Option<Vec<u8>> },
+    /// What the history will say.
+    Event { at_ms: i64, event: Event },
     /// What a finished sync received and sent, and how long it took.
     Spent { cohort: usize, bytes: [u64; 2], timing: Timing },
 }
@@ -67,7 +70,7 @@ impl Journal {
     ) -> anyhow::Result<(Self, Vec<Entry>)> {
         let file = File::options().create(true).append(true).open(dir.join(FILE))?;
         file.try_lock().context("this machine's share is being played already")?;
-        let (entries, whole_bytes) = read(dir)?;
+        let (mut entries, whole_bytes) = read(dir)?;
         file.set_len(whole_bytes)?;
         let recorded_ms = recorded_start_ms(&entries);
         let unix_ms = recorded_ms.or(start_ms).context("give the load's start, with --start")?;
@@ -76,15 +79,18 @@ impl Journal {
             "this run has another start: leave it out"
         );
 
+        let (start, written) = (instant_of(unix_ms)?, entries.len());
+        assume_sent(&mut entries, start);
         let mut last_ms = i64::MIN;
         for entry in &entries {
-            let Entry::Event { at_ms, event, .. } = entry else { continue };
+            let Entry::Event { at_ms, event } = entry else { continue };
             last_ms = *at_ms;
             event.list().into_iter().flat_map(Changes::iter).for_each(|(id, to)| list.set(id, to));
         }
         let tail = Mutex::new(Tail { at_ms: last_ms, list });
-        let (start, (appended, synced)) = (instant_of(unix_ms)?, Default::default());
+        let (appended, synced) = Default::default();
         let journal = Self { file: Arc::new(file), start, tail, appended, synced };
+        entries[written..].iter().for_each(|entry| journal.append(entry));
         match recorded_ms {
             Some(_) => journal.note(Event::Resumed),
             None => journal.append(&Entry::Start { unix_ms }),
@@ -96,19 +102,20 @@ impl Journal {
 
     /// Writes the history of what the journal in `dir` holds now.
     pub fn pack(dir: &Path) -> anyhow::Result<()> {
-        let (header, (entries, _)) = (Settings::load(dir)?.header, read(dir)?);
+        let (header, (mut entries, _)) = (Settings::load(dir)?.header, read(dir)?);
         let start_ms = recorded_start_ms(&entries).context("nothing has been played")?;
+        assume_sent(&mut entries, instant_of(start_ms)?);
         let (bytes, timings) = (BTreeMap::new(), BTreeMap::new());
         let mut history = History { header, start_ms, events: vec![], bytes, timings };
         for entry in entries {
             match entry {
-                Entry::Event { at_ms, event, .. } => history.events.push((at_ms, event)),
+                Entry::Event { at_ms, event } => history.events.push((at_ms, event)),
                 Entry::Spent { cohort, bytes: [down, up], timing } => {
                     history.timings.entry(cohort).or_default().record(&timing);
                     let sums = history.bytes.entry(cohort).or_default();
                     *sums = [sums[0] + down, sums[1] + up];
                 }
-                Entry::Start { .. } => {}
+                Entry::Start { .. } | Entry::Announced { .. } => {}
             }
         }
         history.save(&dir.join(HISTORY_FILE))
@@ -121,20 +128,20 @@ impl Journal {
 
     /// Records what has just happened.
     pub fn note(&self, event: Event) {
-        self.append_event(&mut self.tail.lock(), event, None);
+        self.append_event(&mut self.tail.lock(), event);
     }
 
-    /// Records that a batch is about to leave its phone.
-    pub fn note_sent(&self, sync: u32, outbox: Option<Vec<u8>>) {
-        self.append_event(&mut self.tail.lock(), Event::Sent { sync }, outbox);
+    /// Records that a batch will leave its phone, and no sooner than `due_at`.
+    pub fn announce(&self, sync: u32, due_at: Instant, outbox: Option<Vec<u8>>) {
+        self.append(&Entry::Announced { sync, due_ms: ms_between(self.start, due_at), outbox });
     }
 
     /// Records an event that shows a list.
     pub fn note_list(&self, list: &List, event: impl FnOnce(Changes) -> Event) {
         let mut tail = self.tail.lock();
         let changes = Changes::between(&tail.list, list);
-        changes.iter().for_each(|(id, payload)| tail.list.set(id, payload));
-        self.append_event(&mut tail, event(changes), None);
+        tail.list = list.clone();
+        self.append_event(&mut tail, event(changes));
     }
 
     /// Records something that has no time. Panics if it cannot: a run is worthless without.
@@ -158,12 +165,42 @@ impl Journal {
         Ok(())
     }
 
-    fn append_event(&self, tail: &mut Tail, event: Event, outbox: Option<Vec<u8>>) {
-        let now = Instant::now();
-        let (after, before) = (now - self.start, self.start - now);
-        tail.at_ms = tail.at_ms.max(after.as_millis() as i64 - before.as_millis() as i64);
-        self.append(&Entry::Event { at_ms: tail.at_ms, event, outbox });
+    fn append_event(&self, tail: &mut Tail, event: Event) {
+        tail.at_ms = tail.at_ms.max(ms_between(self.start, Instant::now()));
+        self.append(&Entry::Event { at_ms: tail.at_ms, event });
     }
+}
+
+/// Adds the sending of each batch that is due, and was only announced: a power cut may have taken
+/// its record. It is dated as early as it can have been.
+fn assume_sent(entries: &mut Vec<Entry>, start: Instant) {
+    let (mut announced, mut last_ms) = (BTreeMap::new(), i64::MIN);
+    for entry in &*entries {
+        match *entry {
+            Entry::Announced { sync, due_ms, .. } => _ = announced.insert(sync, due_ms),
+            Entry::Event { at_ms, ref event } => {
+                last_ms = at_ms;
+                match event {
+                    Event::Sent { sync } => _ = announced.remove(sync),
+                    // Those that were not due then are announced again.
+                    Event::Resumed => announced.clear(),
+                    _ => {}
+                }
+            }
+            Entry::Start { .. } | Entry::Spent { .. } => {}
+        }
+    }
+    let now_ms = ms_between(start, Instant::now());
+    let mut due = Vec::from_iter(announced.into_iter().filter(|&(_, due_ms)| due_ms <= now_ms));
+    due.sort_by_key(|&(_, due_ms)| due_ms);
+    entries.extend(due.into_iter().map(|(sync, due_ms)| Entry::Event {
+        at_ms: due_ms.max(last_ms),
+        event: Event::Sent { sync },
+    }));
+}
+
+fn ms_between(from: Instant, to: Instant) -> i64 {
+    (to - from).as_millis() as i64 - (from - to).as_millis() as i64
 }
 
 /// The entries before the first that is torn, and the bytes that they take.
@@ -208,6 +245,26 @@ mod tests {
             fs::write(dir.path().join(FILE), [&whole, tail].concat()).unwrap();
             assert_eq!(open(None).1.len(), count);
             assert!(matches!(open(None).1[count], Entry::Event { event: Event::Resumed, .. }));
+        }
+    }
+
+    #[test]
+    fn an_announced_batch_counts_as_sent_after_a_crash_only_if_it_was_due() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = |start_ms| Journal::open(dir.path(), start_ms, List::default()).unwrap();
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+        let (journal, _) = open(Some(now_ms - 5000));
+        for (sync, due_s) in [(1, 2.0), (2, 1.0), (3, 3600.0)] {
+            journal.announce(sync, journal.at(due_s), None);
+        }
+        drop(journal);
+        let sent = |entry| match entry {
+            Entry::Event { at_ms, event: Event::Sent { sync } } => Some((sync, at_ms)),
+            _ => None,
+        };
+        for _ in 0..2 {
+            let sent = Vec::from_iter(open(None).1.into_iter().filter_map(sent));
+            assert_eq!(sent, [(2, 1000), (1, 2000)]);
         }
     }
 }

@@ -43,6 +43,8 @@ pub struct Settings {
     /// With these two, no later step must draw the other machines' phones.
     pub first_caps: Vec<u64>,
     pub phones: Vec<PhoneId>,
+    /// The most syncs that are due in one second.
+    pub peak_syncs: usize,
 }
 
 impl Settings {

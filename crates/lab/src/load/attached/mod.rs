@@ -16,7 +16,14 @@ mod share;
 
 use std::path::PathBuf;
 
-use self::{journal::Journal, machine::Machine};
+use self::{
+    journal::Journal,
+    machine::{Machine, Settings},
+};
+
+/// The syncs a second that one thread is given, which is about a third of what it can do. A thread
+/// that is not needed only wakes to look for work, and takes the edges' CPU.
+const SYNCS_PER_THREAD: usize = 200;
 
 /// The steps of `driftwood-lab attach`, in order.
 #[derive(Debug, clap::Subcommand)]
@@ -48,16 +55,23 @@ pub struct Folder {
 /// Takes one step.
 pub fn run(step: &Step) -> anyhow::Result<()> {
     match step {
-        Step::Install(options) => block_on(prepare::install(options)),
-        Step::Age(Folder { dir }) => block_on(async { prepare::age(&Machine::open(dir)?).await }),
-        Step::Play(options) => block_on(play::play(options)),
+        Step::Install(options) => block_on(1, prepare::install(options)),
+        Step::Age(Folder { dir }) => {
+            block_on(1, async { prepare::age(&Machine::open(dir)?).await })
+        }
+        Step::Play(options) => {
+            let peak_syncs = Settings::load(&options.folder.dir)?.peak_syncs;
+            block_on(peak_syncs.div_ceil(SYNCS_PER_THREAD), play::play(options))
+        }
         Step::Pack(Folder { dir }) => Journal::pack(dir),
         Step::Check(options) => check::check(options),
         Step::Phone => super::phone::serve_process(),
     }
 }
 
-fn block_on(step: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+fn block_on(threads: usize, step: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     super::raise_file_limit()?;
-    tokio::runtime::Runtime::new()?.block_on(step)
+    let threads = threads.clamp(1, std::thread::available_parallelism()?.get());
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(threads).enable_all().build()?.block_on(step)
 }

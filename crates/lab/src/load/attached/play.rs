@@ -7,7 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
@@ -42,12 +42,15 @@ use crate::{
 const LIGHT_PHONES_KEPT: usize = 8;
 /// A phone's task starts this long before its first sync, so that a real one has time to open.
 const LEAD_S: f64 = 3.0;
+/// Batches are drawn and announced at multiples of this, and at least half of it before they are due.
+/// So they share a waking, an fsync, and the tables of the draw while those are in the cache.
+const GROUP_S: f64 = 0.2;
 
 /// The options of `driftwood-lab attach play`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    folder: Folder,
+    pub(super) folder: Folder,
 
     /// When the load starts, in Unix seconds: the same on every machine. Not needed again after a
     /// crash.
@@ -127,7 +130,7 @@ impl Player {
         phones.sort_unstable_by_key(|(_, syncs)| syncs[0]);
         let (mut lives, every) = (JoinSet::new(), phones.len().div_ceil(LIGHT_PHONES_KEPT));
         for (place, (id, syncs)) in phones.into_iter().enumerate() {
-            sleep_until(self.journal.at(self.planned(syncs[0]).due_s - LEAD_S).into()).await;
+            sleep_until(self.group_at(self.planned(syncs[0]).due_s - LEAD_S).into()).await;
             let player = self.clone();
             lives.spawn(async move {
                 match player.live(id, &syncs).await {
@@ -154,7 +157,7 @@ impl Player {
             if !self.before.finished.contains(&index) {
                 let next = syncs.get(place + 1).map(|&next| self.planned(next));
                 let due_s = self.planned(index).due_s;
-                sleep_until(self.journal.at(due_s - phone.lead_s()).into()).await;
+                sleep_until(self.group_at(due_s - phone.lead_s()).into()).await;
                 let errand = Errand { due_at: self.journal.at(due_s), ..Errand::before(next) };
                 // Boxed, so that a phone is small while it waits.
                 Box::pin(self.sync(&mut phone, index, errand)).await?;
@@ -187,10 +190,15 @@ impl Player {
         if was_sent {
             sync = PlannedSync::empty(sync.phone, u32::MAX, sync.edge);
         }
-        phone.begin(run, &sync, run.plan.batch(&sync), errand).await?;
+        let at_once = Errand { due_at: Instant::now(), ..errand };
+        phone.begin(run, &sync, run.plan.batch(&sync), at_once).await?;
         if !was_sent {
-            self.journal.note_sent(index, phone.outbox());
+            self.journal.announce(index, errand.due_at, phone.outbox());
             self.journal.sync().await?;
+        }
+        sleep_until(errand.due_at.into()).await;
+        if !was_sent {
+            self.journal.note(Event::Sent { sync: index });
         }
         let record = |StaleList { edge, list, is_safe, .. }| {
             self.journal.note_list(&list, |list| Event::NotCurrent {
@@ -249,6 +257,12 @@ impl Player {
         Ok(())
     }
 
+    /// When to prepare for what is due at `due_s`.
+    fn group_at(&self, due_s: f64) -> Instant {
+        let after_s = (due_s / GROUP_S - 0.5).floor() * GROUP_S;
+        self.journal.at(after_s) - Duration::from_secs_f64(-after_s.min(0.0))
+    }
+
     fn planned(&self, index: u32) -> &PlannedSync {
         &self.machine.share.syncs[index as usize]
     }
@@ -257,10 +271,17 @@ impl Player {
 impl Progress {
     fn of(entries: Vec<Entry>) -> Self {
         let mut progress = Self { is_resumed: !entries.is_empty(), ..Self::default() };
+        let mut outboxes = BTreeMap::new();
         for entry in entries {
-            let Entry::Event { event, outbox, .. } = entry else { continue };
+            if let Entry::Announced { sync, outbox, .. } = entry {
+                outboxes.insert(sync, outbox);
+                continue;
+            }
+            let Entry::Event { event, .. } = entry else { continue };
             match event {
-                Event::Sent { sync } => _ = progress.sent.insert(sync, outbox),
+                Event::Sent { sync } => {
+                    progress.sent.insert(sync, outboxes.remove(&sync).flatten());
+                }
                 Event::Finished { sync, .. } => _ = progress.finished.insert(sync),
                 Event::Ended { .. } => progress.has_ended = true,
                 _ => {}

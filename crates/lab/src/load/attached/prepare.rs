@@ -153,7 +153,9 @@ impl Options {
         let keepers = share.edges.iter().map(|&edge| (edge, keepers(&folder, edge))).collect();
         let header = Header { terms, machine: *machine, real: busiest(&share, self.real), keepers };
         let (cluster, first_caps) = (self.cluster.canonicalize()?, plan.first_caps().to_vec());
-        let settings = Settings { header, cluster, sabotage: *sabotage, first_caps, phones };
+        let seconds = share.syncs.chunk_by(|a, b| a.due_s.floor() == b.due_s.floor());
+        let (peak_syncs, sabotage) = (seconds.map(<[_]>::len).max().unwrap_or(0), *sabotage);
+        let settings = Settings { header, cluster, sabotage, first_caps, phones, peak_syncs };
         fs::create_dir_all(dir)?;
         let machine = Machine::new(dir, &settings, plan, share)?;
         Ok((settings, machine))

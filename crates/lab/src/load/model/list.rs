@@ -1,20 +1,22 @@
 //! A campaign list, and a batch of impressions, in the forms that are quick to check.
 
+use std::sync::Arc;
+
 use rayon::prelude::*;
 
 use super::Wrong;
 use crate::workload::{CampaignId, PayloadId, Plan};
 
-/// For every campaign that ever exists, the payload that a list shows for it, if any.
+/// For every campaign that ever exists, the payload that a list shows for it, if any. Clones share it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct List(Vec<PayloadId>);
+pub struct List(Arc<Vec<PayloadId>>);
 
 const ABSENT: PayloadId = PayloadId::MAX;
 
 impl List {
     /// A list that shows nothing.
     pub fn empty(plan: &Plan) -> Self {
-        Self(vec![ABSENT; plan.campaign_count()])
+        Self(vec![ABSENT; plan.campaign_count()].into())
     }
 
     /// The list with these rows, of which no two may be one campaign's.
@@ -32,14 +34,26 @@ impl List {
 
     /// Shows a campaign with this payload, or not at all.
     pub fn set(&mut self, campaign: CampaignId, payload: Option<PayloadId>) {
-        self.0[campaign as usize] = payload.unwrap_or(ABSENT);
+        Arc::make_mut(&mut self.0)[campaign as usize] = payload.unwrap_or(ABSENT);
+    }
+
+    /// The same list without these campaigns.
+    pub fn without(&self, campaigns: impl Iterator<Item = CampaignId>) -> Self {
+        let mut rest = Vec::clone(&self.0);
+        campaigns.for_each(|campaign| rest[campaign as usize] = ABSENT);
+        Self(rest.into())
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.0[..])
     }
 
     /// Its rows of these campaigns.
     pub fn only(&self, campaigns: &[CampaignId]) -> Self {
-        let mut part = Self(vec![ABSENT; self.0.len()]);
-        campaigns.iter().for_each(|&campaign| part.set(campaign, self.get(campaign)));
-        part
+        let mut part = vec![ABSENT; self.0.len()];
+        campaigns.iter().for_each(|&campaign| part[campaign as usize] = self.0[campaign as usize]);
+        Self(part.into())
     }
 
     /// Checks that this list is exactly the one that the tables give.
@@ -56,7 +70,8 @@ impl List {
     pub fn differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = CampaignId> + 'a {
         // Nearly all of two lists is the same, and whole blocks compare at the speed of memory.
         const BLOCK: usize = 64;
-        let blocks = self.0.chunks(BLOCK).zip(other.0.chunks(BLOCK));
+        let own = if Arc::ptr_eq(&self.0, &other.0) { &[] } else { &self.0[..] };
+        let blocks = own.chunks(BLOCK).zip(other.0.chunks(BLOCK));
         let unequal = (0..).step_by(BLOCK).zip(blocks).filter(|(_, (mine, theirs))| mine != theirs);
         unequal.flat_map(|(first, (mine, theirs))| {
             (first..).zip(mine.iter().zip(theirs)).filter(|(_, (a, b))| a != b).map(|(id, _)| id)
@@ -66,7 +81,7 @@ impl List {
 
 impl FromIterator<Option<PayloadId>> for List {
     fn from_iter<I: IntoIterator<Item = Option<PayloadId>>>(shown: I) -> Self {
-        Self(shown.into_iter().map(|payload| payload.unwrap_or(ABSENT)).collect())
+        Self(Arc::new(shown.into_iter().map(|payload| payload.unwrap_or(ABSENT)).collect()))
     }
 }
 

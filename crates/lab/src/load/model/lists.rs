@@ -28,7 +28,9 @@ impl Model {
         // The latest snapshot lies between the floor and now. So wherever the list agrees with it,
         // it is right, unless the phone's own batch takes the campaign to its cap.
         let latest = self.latest();
-        let capped_by_own = own.iter().filter_map(|(id, count)| {
+        // Counts only grow, so a campaign is no nearer to its cap at the floor than it is now.
+        let near = own.iter().filter(|&(id, count)| count >= latest.headroom[id as usize].into());
+        let capped_by_own = near.filter_map(|(id, count)| {
             let cap = latest.caps[id as usize];
             ((cap > 0) & (floor.count(id) + count >= cap)).then_some(id)
         });

@@ -76,6 +76,8 @@ struct Snapshot {
     list: List,
     /// The cap of each listed campaign; 0 for the others.
     caps: Vec<u64>,
+    /// How far each listed campaign is from its cap, or 255 if that is less. It fits in a core's cache.
+    headroom: Vec<u8>,
     /// The campaigns whose place in the list depends on which of some concurrent edits won.
     unsure: Vec<CampaignId>,
 }
@@ -342,6 +344,8 @@ impl Snapshot {
             listed.map(|row| row.payload)
         };
         let list = (0..).zip(&counts).map(shown).collect();
-        Self { at, counts, list, caps, unsure }
+        let left = |(cap, count): (&u64, &u64)| cap.wrapping_sub(*count).min(255) as u8;
+        let headroom = caps.iter().zip(&counts).map(left).collect();
+        Self { at, counts, list, caps, headroom, unsure }
     }
 }

@@ -45,9 +45,11 @@ pub(super) struct Known {
     /// The payload that each dot names, if one has arrived.
     values: Vec<Option<PayloadId>>,
     pub bounds: Vec<Bound>,
+    /// Their numbers, by campaign and level.
+    bound_numbers: HashMap<(CampaignId, u64), u32>,
     /// The place in `levels` of each campaign that has had a bound. Few have.
     slots: HashMap<CampaignId, u32>,
-    /// By slot, a campaign's bounds' levels and numbers, in order of level.
+    /// By slot, a campaign's bounds' levels and numbers.
     levels: Vec<SmallVec<[(u64, u32); 3]>>,
 }
 
@@ -145,8 +147,7 @@ impl Known {
     }
 
     fn bound(&self, campaign: CampaignId, level: u64) -> Option<u32> {
-        let levels = self.levels(campaign);
-        levels.binary_search_by_key(&level, |bound| bound.0).ok().map(|place| levels[place].1)
+        self.bound_numbers.get(&(campaign, level)).copied()
     }
 
     pub fn payload(&self, payload: Payload) -> Option<PayloadId> {
@@ -238,8 +239,8 @@ impl Numberer<'_> {
             let slot = *known.slots.entry(campaign).or_insert(known.levels.len() as u32);
             known.bounds.push(Bound { campaign, level, slot });
             known.levels.resize(known.slots.len(), SmallVec::new());
-            let levels = &mut known.levels[slot as usize];
-            levels.insert(levels.partition_point(|bound| bound.0 < level), (level, number));
+            known.levels[slot as usize].push((level, number));
+            known.bound_numbers.insert((campaign, level), number);
             number
         };
         let find_or_add =

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::{
     bits::{Bits, SparseBits, digest},
-    facts::{Bound, DotNumber, Known, Payload},
+    facts::{DotNumber, Known, Payload},
     memo::{Memo, Weigh},
     merging::{Bundles, Received},
 };
@@ -49,6 +49,7 @@ pub struct Shelf {
     bounds: Memo<Bits>,
     spares: Memo<SparseBits>,
     listings: Memo<Listing>,
+    lists: Memo<List>,
     /// The last of each that was worked out. Any other would give the same answers, more slowly.
     last_doomed: Mutex<Arc<Doomed>>,
     last_rows: Mutex<Arc<Rows>>,
@@ -113,8 +114,12 @@ impl Shelf {
 
     /// What a phone keeps of these rows and bounds.
     pub(super) fn hold(&self, rows: Arc<Rows>, bounds: &Bits, known: &Known) -> Holding {
-        let highest = known.only_highest(bounds);
-        Holding { rows, bounds: self.bounds.get_or(digest(&highest), || highest) }
+        let name = digest(bounds);
+        let bounds = self.bounds.get(name).unwrap_or_else(|| {
+            let highest = known.only_highest(bounds);
+            self.bounds.keep(name, self.bounds.get_or(digest(&highest), || highest))
+        });
+        Holding { rows, bounds }
     }
 
     /// The spares of a phone that had the payloads with these `names`, and now has `holding`.
@@ -130,20 +135,20 @@ impl Shelf {
 
     /// The campaigns that the phone would show.
     pub(super) fn list(&self, holding: &Holding, known: &Known, plan: &Plan) -> List {
-        let Holding { rows, bounds } = holding;
+        // The phones that one edge answers in one turn have the same.
+        let name = digest((holding.rows.digest, &holding.bounds));
+        List::clone(&self.lists.get_or(name, || self.new_list(holding, known, plan)))
+    }
+
+    fn new_list(&self, Holding { rows, bounds }: &Holding, known: &Known, plan: &Plan) -> List {
         let listing = self.listings.get_or(rows.digest, || {
             let last = self.last_listing.lock().clone();
             last.map_or_else(|| Listing::empty(plan), Arc::unwrap_or_clone).moved_to(rows, known)
         });
         *self.last_listing.lock() = Some(listing.clone());
-        let mut list = listing.list.clone();
-        for Bound { campaign, level, .. } in
-            bounds.iter().map(|number| known.bounds[number as usize])
-        {
-            if level >= listing.caps[campaign as usize] {
-                list.set(campaign, None);
-            }
-        }
+        let held = bounds.iter().map(|number| known.bounds[number as usize]);
+        let reached = held.filter(|it| it.level >= listing.caps[it.campaign as usize]);
+        let mut list = listing.list.without(reached.map(|it| it.campaign));
         for row in listing.reserves.iter().rev().map(|&number| &known.derivations[number as usize])
         {
             if list.get(row.campaign).is_none() && known.highest(bounds, row.campaign) < row.cap {
@@ -266,6 +271,14 @@ impl Weigh for Rows {
 
     fn bytes(&self) -> usize {
         self.derivations.bytes() + self.dead.bytes() + self.values.bytes()
+    }
+}
+
+impl Weigh for List {
+    const BUDGET_BYTES: usize = 8 << 20;
+
+    fn bytes(&self) -> usize {
+        self.bytes()
     }
 }
 

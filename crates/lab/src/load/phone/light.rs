@@ -15,7 +15,7 @@ use super::{
     Attempt, CATCHING_UP, Errand, Fetched, NOT_SAFE, Setback, StaleList,
     bits::digest,
     holding::{Holding, Spares},
-    merging::{Reader, Received, open_part},
+    merging::{Parts, Reader, Received},
     outbox::{Delivery, Outbox},
     packing::impression,
     slice::{SavedSlice, SliceDownload},
@@ -75,7 +75,9 @@ pub(super) struct Download {
     /// The pieces so far, and the floor from before the first of them.
     staged: Option<(Received, Floor)>,
     has_advanced: bool,
-    /// The step after the last part of a pack that is in `staged`, until `download_state` has moved past it.
+    /// The parts of a pack that are not in `staged` yet.
+    parts: Parts,
+    /// The step after the last of those, until `download_state` has moved past it.
     merged_until: Option<Option<u16>>,
     /// In place of `staged`, for a slice. It has no floor until its first piece.
     slice: Option<(SliceDownload, Option<Floor>)>,
@@ -203,15 +205,14 @@ impl Light {
                     let cache = cache.and_then(|url| Uri::try_from(url.as_bytes()).ok());
                     let take = |fetch: &mut Fetch, part: &[u8]| {
                         watch.begin(Part::Phone);
-                        let taken =
-                            download.receive_part(run, sync, view, fetch, part, floor.clone());
+                        let taken = download.receive_part(run, sync, fetch, part);
                         watch.begin(Part::Pack);
                         taken
                     };
                     watch.begin(Part::Pack);
                     let transfer = Transfer::new(run, attempt, &mut connection, &mut fetch, take);
                     let is_whole = transfer.finish(cache.as_ref()).await;
-                    download.end_pack(run, view, &fetch)?;
+                    download.end_pack(run, view, &fetch, floor.clone())?;
                     if !is_whole? {
                         pack_chances -= 1;
                     }
@@ -319,6 +320,7 @@ impl Download {
             download_state: DownloadState::new(run.app.app.edition(run.app.ads), cursor),
             staged: None,
             has_advanced: false,
+            parts: Parts::default(),
             merged_until: None,
             slice: None,
         }
@@ -368,21 +370,20 @@ impl Download {
         Ok(self.advance(run, view, &piece))
     }
 
-    /// Merges the next part of a pack. `false`, and nothing has changed, if its hash is wrong.
+    /// Takes the next part of a pack. `false`, and nothing has changed, if its hash is wrong.
     fn receive_part(
         &mut self,
         run: &Run,
         sync: &PlannedSync,
-        view: &SavedView,
         fetch: &mut Fetch,
         part: &[u8],
-        floor: Floor,
     ) -> Result<bool, Wrong> {
         let sabotage = run.sabotage.filter(|_| sync.number > 0);
         let damaged = sabotage.and_then(|sabotage| sabotage.piece(sync.phone, part));
         let (request, part) = (self.download_state.request(), damaged.as_deref().unwrap_or(part));
-        let Some(said) = open_part(run, sabotage, request, fetch, part)? else { return Ok(false) };
-        self.stage(view, floor).add(&said);
+        if !self.parts.open(run, sabotage, request, fetch, part)? {
+            return Ok(false);
+        }
         let (next_step, before) = (fetch.skip(), self.merged_until);
         // Each part must end at a later step than the last, and the first beyond the request's.
         match before {
@@ -394,9 +395,17 @@ impl Download {
         Ok(true)
     }
 
-    /// Moves past all the parts of a pack that have been merged, at once.
-    fn end_pack(&mut self, run: &Run, view: &mut SavedView, fetch: &Fetch) -> Result<(), Wrong> {
+    /// Merges all the parts of a pack that have been taken, and moves past them, at once.
+    fn end_pack(
+        &mut self,
+        run: &Run,
+        view: &mut SavedView,
+        fetch: &Fetch,
+        floor: Floor,
+    ) -> Result<(), Wrong> {
         let Some(next_step) = self.merged_until.take() else { return Ok(()) };
+        let said = std::mem::take(&mut self.parts).joined(run);
+        self.stage(view, floor).add(&said);
         let piece = fetch.skipped(next_step);
         match self.advance(run, view, &Piece::decode(self.download_state.request(), &piece)?) {
             Some(_) => Err(Wrong("a pack ended a download, without its tail".into())),

@@ -29,7 +29,7 @@ pub(super) struct Received<Set = Bits> {
     pub shadows: Vec<(DotNumber, DotNumber)>,
 }
 
-/// What each bundle said, and each part of a pack.
+/// What each bundle said, each part of a pack, and each pack.
 pub(super) type Bundles = Memo<Received<SparseBits>>;
 
 /// Reads and checks items.
@@ -39,28 +39,47 @@ pub(super) struct Reader<'a> {
     sabotage: Option<Sabotage>,
 }
 
-/// What the next part of `fetch` says. `None` if `part` is not that part.
-pub(super) fn open_part(
-    run: &Run,
-    sabotage: Option<Sabotage>,
-    request: &Request,
-    fetch: &Fetch,
-    part: &[u8],
-) -> Result<Option<Arc<Received<SparseBits>>>, Wrong> {
-    // Unlike `digest`, this one finds the processor's wider instructions as it runs.
-    let content = twox_hash::XxHash3_128::oneshot(part);
-    let (memo, start) = (&run.shelf.bundles, fetch.range().start);
-    let name = digest((content, fetch.key(), start, fetch.part_hash(), sabotage.is_some()));
-    if let Some(said) = memo.get(name) {
-        return Ok(Some(said));
+/// What the parts of a pack that a phone has had so far say, each with its name in [`Bundles`].
+#[derive(Default)]
+pub(super) struct Parts(Vec<(u128, Arc<Received<SparseBits>>)>);
+
+impl Parts {
+    /// Adds the next part of `fetch`. `false` if `part` is not that part.
+    pub fn open(
+        &mut self,
+        run: &Run,
+        sabotage: Option<Sabotage>,
+        request: &Request,
+        fetch: &Fetch,
+        part: &[u8],
+    ) -> Result<bool, Wrong> {
+        // Unlike `digest`, this one finds the processor's wider instructions as it runs.
+        let content = twox_hash::XxHash3_128::oneshot(part);
+        let (memo, start) = (&run.shelf.bundles, fetch.range().start);
+        let name = digest((content, fetch.key(), start, fetch.part_hash(), sabotage.is_some()));
+        if let Some(said) = memo.get(name) {
+            self.0.push((name, said));
+            return Ok(true);
+        }
+        let piece = match fetch.clone().open(part) {
+            Err(DownloadError::WrongPart) => return Ok(false),
+            piece => piece?,
+        };
+        let mut said = Received::default();
+        Reader::new(run, sabotage).merge(&Piece::decode(request, &piece)?, &mut said)?;
+        self.0.push((name, memo.keep(name, Arc::new(said.sparse()))));
+        Ok(true)
     }
-    let piece = match fetch.clone().open(part) {
-        Err(DownloadError::WrongPart) => return Ok(None),
-        piece => piece?,
-    };
-    let mut said = Received::default();
-    Reader::new(run, sabotage).merge(&Piece::decode(request, &piece)?, &mut said)?;
-    Ok(Some(memo.keep(name, Arc::new(said.sparse()))))
+
+    /// What they say together. Each part has a few bits of nearly every word, so this is far shorter than they are.
+    pub fn joined(self, run: &Run) -> Arc<Received<SparseBits>> {
+        let names = Vec::from_iter(self.0.iter().map(|&(name, _)| name));
+        run.shelf.bundles.get_or(digest(names), || {
+            let mut all = Received::default();
+            self.0.iter().for_each(|(_, said)| all.add(said));
+            all.sparse()
+        })
+    }
 }
 
 impl<'a> Reader<'a> {
