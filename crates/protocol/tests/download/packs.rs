@@ -233,6 +233,7 @@ fn in_a_crowd_a_phone_gets_an_earlier_phones_pack_until_it_is_the_turn_of_its_ow
     let trips = [(); 20].map(|()| Trip::whole(&mut later.reopened(), edge));
     assert_eq!(trips[0].packs, first.packs);
     assert!(trips[19].packs != first.packs && trips[19].bytes() < trips[0].bytes());
+    assert!(trips.iter().all(|trip| trip.cost.requests == 1), "{trips:?}");
 }
 
 #[test]

@@ -121,7 +121,14 @@ impl Section {
         }
     }
 
-    /// Has the piece carry the shape of a record that is copied as the tail of another.
+    /// Adds records that lie together. Each one's shape must be [declared](Self::declare).
+    #[inline]
+    pub fn copy_run(&mut self, records: &[u8]) {
+        self.copied.extend_from_slice(records);
+    }
+
+    /// Has the piece carry the shape of a record that is copied in a run, or as the tail of another.
+    #[inline]
     pub fn declare(&mut self, shape: u32) {
         self.shapes.insert(shape);
     }

@@ -1,6 +1,7 @@
 //! Choosing what one device lacks, and how much of that goes in one piece.
 //!
-//! Cost: that of [selecting](super::selection), and a copy of what is sent. Each piece of a round
+//! Cost: that of [selecting](super::selection), and a copy of what is sent. The rows and bounds of a small
+//! piece are copied straight from their logs. Each piece of a round
 //! that has several selects again, because it goes by buckets, which every edge shares, and not by birth.
 
 use bytes::Bytes;
@@ -10,12 +11,13 @@ use driftwood_lattice::{Dot, DotSet, Lattice};
 use super::{
     feed::Feed,
     frontier::Frontier,
+    ordered_log::BUCKETS,
     past_frontiers::Moment,
     selection::{STEPS, SelectedRecord, sorted_by_group},
 };
 use crate::download::{
     Request,
-    format::{Codebook, Header, Seen, Writer, string},
+    format::{Codebook, Header, Section, Seen, Writer, string},
     request::{Position, Resume},
 };
 
@@ -35,25 +37,13 @@ pub(super) fn answer(
     request: &Request,
     told: Option<Seen>,
 ) -> Vec<Bytes> {
-    let seen = replica.catalog().seen();
-    let budget_bytes = request.piece_bytes.min(Request::PIECE_BYTES_MAX) as usize;
-    let Some(needs) = Needs::new(feed, run, seen, request) else {
-        let header = Header::bare(request.relation, Seen::Unplaced);
-        return Writer::default().finish(&header, &feed.codebook);
-    };
-    let (removed_dots, more_removed_dots) = needs.removed_dots(budget_bytes);
-    let mut writer = Writer::new(removed_dots);
-    let answers = answer_wanted(&mut writer, feed, request, budget_bytes);
-    // However many values are wanted, leave room to end the round with the latest changes.
-    let room_bytes = budget_bytes.saturating_sub(writer.bytes()).max(budget_bytes / 4);
-    let first_step = if let Resume::Records(step) = request.resume { step } else { 0 };
-    let resume = match more_removed_dots {
-        Some(dot) => Some(Resume::RemovedDots(dot)),
-        None => needs.write(&mut writer, first_step, room_bytes).map(Resume::Records),
-    };
-    let header = needs.header();
-    let header = Header { seen: told.unwrap_or(header.seen), resume, answers, ..header };
-    writer.finish(&header, &feed.codebook)
+    match Needs::new(feed, run, replica.catalog().seen(), request) {
+        Some(needs) => needs.piece(told),
+        None => {
+            let header = Header::bare(request.relation, Seen::Unplaced);
+            Writer::default().finish(&header, &feed.codebook)
+        }
+    }
 }
 
 /// How to tell `seen` to a device that has `known`.
@@ -94,9 +84,11 @@ pub(super) struct Needs<'a> {
     feed: &'a Feed,
     run: u64,
     seen: &'a DotSet,
-    request: &'a Request,
-    frontier: Frontier<'a>,
-    moment: Option<Moment>,
+    pub request: &'a Request,
+    pub frontier: Frontier<'a>,
+    pub moment: Option<Moment>,
+    /// Its position, if that is in this feed.
+    pub tick: Option<u64>,
     /// It has the bounds up to this tick.
     bounds_tick: u64,
 }
@@ -114,8 +106,28 @@ impl<'a> Needs<'a> {
             request,
             frontier: Frontier::new(frontier, seen, feed.codebook.actors()),
             moment,
+            tick,
             bounds_tick: if has_bounds { feed.tick } else { tick.unwrap_or(0) },
         })
+    }
+
+    /// The piece that answers the request: see [`answer`].
+    pub fn piece(&self, told: Option<Seen>) -> Vec<Bytes> {
+        let Self { feed, request, .. } = *self;
+        let budget_bytes = request.piece_bytes.min(Request::PIECE_BYTES_MAX) as usize;
+        let (removed_dots, more_removed_dots) = self.removed_dots(budget_bytes);
+        let mut writer = Writer::new(removed_dots);
+        let answers = answer_wanted(&mut writer, feed, request, budget_bytes);
+        // However many values are wanted, leave room to end the round with the latest changes.
+        let room_bytes = budget_bytes.saturating_sub(writer.bytes()).max(budget_bytes / 4);
+        let first_step = if let Resume::Records(step) = request.resume { step } else { 0 };
+        let resume = match more_removed_dots {
+            Some(dot) => Some(Resume::RemovedDots(dot)),
+            None => self.write(&mut writer, first_step, room_bytes).map(Resume::Records),
+        };
+        let header = self.header();
+        let header = Header { seen: told.unwrap_or(header.seen), resume, answers, ..header };
+        writer.finish(&header, &feed.codebook)
     }
 
     /// The header of a piece that ends the round, and answers no wanted names.
@@ -139,20 +151,50 @@ impl<'a> Needs<'a> {
 
     /// Writes what the device lacks from the step `first` on, and returns the first that was left out.
     pub fn write(&self, writer: &mut Writer, first: u16, room_bytes: usize) -> Option<u16> {
+        let Self { feed, frontier, bounds_tick, .. } = self;
         // Packing rows into bits saves a third, but takes far longer than copying them. So it is only
         // for the rare large download that has no pack, and not for each small sync after a bulk edit.
-        let packing = |rows| (rows >= self.feed.rows.len() / 2).then_some(&self.feed.codebook);
-        let (mut records, end) = (self.select_after(0), self.request.end());
+        let packing = |rows| (rows >= feed.rows.len() / 2).then_some(&feed.codebook);
+        let (mut records, had, end) = (self.values_after(0), self.had(), self.request.end());
+        let (value_bytes, row_bytes) = (length(&records), feed.row_bytes_after(had, *bounds_tick));
+        // Rows that all come between the same two stops need no order.
+        if row_bytes <= stop_bytes(room_bytes)
+            && value_bytes + row_bytes <= room_bytes
+            && first <= BUCKETS
+            && end.is_none()
+            && packing(feed.rows.most_after(had) + feed.bounds.most_after(*bounds_tick)).is_none()
+        {
+            write_records(writer, records, first, room_bytes, |_| None);
+            if writer.values.bytes() > 0 && value_bytes + row_bytes > stop_bytes(room_bytes) {
+                writer.values.stop(BUCKETS);
+            }
+            feed.copy_rows(&mut writer.records, had, frontier, *bounds_tick);
+            return None;
+        }
+        feed.select_rows(&mut records, had, frontier);
+        feed.select_bounds(&mut records, *bounds_tick);
         if let Some(end) = end {
             records.retain(|record| record.step < end);
         }
         write_records(writer, records, first, room_bytes, packing).or(end)
     }
 
-    /// All that the device lacks of what came after `tick`, with the large values first.
-    pub fn select_after(&self, tick: u64) -> Vec<SelectedRecord<'a>> {
+    /// Copies all that the device lacks of what came after `tick`, with the large values first.
+    pub fn copy_after(&self, tick: u64, section: &mut Section) {
+        self.values_after(tick).iter().for_each(|value| section.copy(value.shape, value.bytes));
+        let (had, bounds_tick) = (self.had().max(tick), self.bounds_tick.max(tick));
+        self.feed.copy_rows(section, had, &self.frontier, bounds_tick);
+    }
+
+    /// The device has every row up to this tick.
+    fn had(&self) -> u64 {
+        self.moment.map_or(0, |moment| moment.had)
+    }
+
+    /// The large values that came after `tick`, and that the device lacks.
+    fn values_after(&self, tick: u64) -> Vec<SelectedRecord<'a>> {
         let (Self { feed, frontier, .. }, mut records) = (self, Vec::new());
-        let had = self.moment.map_or(0, |moment| moment.had).max(tick);
+        let had = self.had().max(tick);
         // It lacks the values that are newer than its last sync, or were not in the relation then.
         // When in doubt one stays behind, as the device can ask.
         match self.moment {
@@ -163,8 +205,6 @@ impl<'a> Needs<'a> {
             }),
             None => feed.select_new_values(&mut records, frontier),
         }
-        feed.select_rows(&mut records, had, frontier);
-        feed.select_bounds(&mut records, self.bounds_tick.max(tick));
         records
     }
 }
@@ -186,7 +226,7 @@ pub(super) fn write_records<'a>(
         records.retain(|record| record.step < end);
     }
     let packing = packing(records.iter().filter(|record| !record.is_value()).count());
-    let stops = Vec::from_iter(cuts(&records, STOP_BYTES.min(room_bytes / 2)));
+    let stops = Vec::from_iter(cuts(&records, stop_bytes(room_bytes)));
     if !stops.is_empty() {
         let stops_before = |step| stops.partition_point(|&stop| stop <= step);
         records = sorted_by_group(&records, stops.len() + 1, stops_before);
@@ -210,6 +250,10 @@ pub(super) fn write_records<'a>(
         stop.inspect(|&step| section.stop(step));
     }
     end
+}
+
+fn stop_bytes(room_bytes: usize) -> usize {
+    STOP_BYTES.min(room_bytes / 2)
 }
 
 fn length(records: &[SelectedRecord]) -> usize {

@@ -16,6 +16,7 @@ use driftwood_lattice::{Actor, Dot, DotSet, Lattice};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
+use super::past_frontiers::partition_point_near_end;
 use crate::{
     Storage,
     storage::{Space, require},
@@ -108,7 +109,9 @@ impl Checkpoints {
 
     /// The last that a device with `frontier` has all of.
     pub fn base_of(&self, frontier: &DotSet) -> &Checkpoint {
-        let covered = self.all.partition_point(|it| frontier.covers(&it.frontier));
+        let time = frontier.len();
+        let earlier = &self.all[..self.all.partition_point(|it| it.time <= time)];
+        let covered = partition_point_near_end(earlier, |it| frontier.covers(&it.frontier));
         let base = self.all[..covered].last().filter(|it| frontier.covers(&it.frontier));
         base.unwrap_or(&self.all[0])
     }
@@ -125,6 +128,13 @@ impl Checkpoints {
         absent.set(&base.came, true);
         absent.set(&base.left, true);
         absent
+    }
+
+    /// The values that left the relation at the checkpoints after the time `earlier`, up to that at
+    /// `base`. Among them are all that were [absent after](Self::absent_after) the one, and not the other.
+    pub fn left_between(&self, earlier: u64, base: u64) -> impl Iterator<Item = Dot> {
+        let later = &self.all[self.all.partition_point(|it| it.time <= earlier)..];
+        later.iter().take_while(move |it| it.time <= base).flat_map(|it| it.left.iter())
     }
 
     pub fn save(&mut self, disk: &mut dyn Storage) {

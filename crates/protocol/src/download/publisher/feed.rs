@@ -123,8 +123,12 @@ impl Feed {
 
     /// The large value with this name, if a row uses it.
     pub fn value(&self, name: Dot) -> Option<&Value> {
-        let actor = self.codebook.find_actor(name.actor)?;
-        self.values.named(NumberedDot { actor, seq: name.seq })
+        self.values.named(self.find(name)?)
+    }
+
+    /// The dot with its actor's number, if that has one.
+    pub fn find(&self, Dot { actor, seq }: Dot) -> Option<NumberedDot> {
+        Some(NumberedDot { actor: self.codebook.find_actor(actor)?, seq })
     }
 
     /// Whether it is time for [`Self::tidy`].

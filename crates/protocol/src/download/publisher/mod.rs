@@ -22,6 +22,7 @@ use driftwood_flow::{App, Calendar, Catalog, Date, Key, LargeJoin, RelationId, R
 use driftwood_lattice::{DotSet, Lattice, Level};
 
 use self::{
+    answer::Needs,
     checkpoints::Checkpoints,
     feed::Feed,
     packs::{Packer, Packs, Source},
@@ -299,8 +300,11 @@ impl Publisher {
         }
         let (feed, packs) = (&self.feeds[&request.relation], self.packs.get_mut(&request.relation));
         let source = Source { feed, run: self.run, replica: &self.replica };
-        let packed = packs.expect("it is published").answer(request, source, &mut self.packer);
-        packed.unwrap_or_else(|| self.answer(request))
+        let Some(needs) = Needs::new(feed, self.run, self.replica.catalog().seen(), request) else {
+            return self.answer(request);
+        };
+        let packed = packs.expect("it is published").answer(&needs, source, &mut self.packer);
+        packed.unwrap_or_else(|| needs.piece(None))
     }
 
     /// Says whether `relation` is published now.

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use super::frontier::{Frontier, Hull, NumberedDot};
-use crate::download::format::EncodedRecord;
+use crate::download::format::{EncodedRecord, Section};
 
 /// A piece is made of whole buckets, so pieces keep to their size until a round has this many. It is
 /// part of the protocol.
@@ -130,13 +130,30 @@ impl<C: Cargo> OrderedLog<C> {
         [&self.bytes[widen(&entry.bytes)], entry.cargo.tail()]
     }
 
+    /// Adds some of its `entries` to `section`, without their tails. Neighbours are copied together.
+    pub fn copy<'a>(&'a self, entries: impl Iterator<Item = &'a Entry<C>>, section: &mut Section) {
+        let mut run = 0..0;
+        entries.for_each(|entry| {
+            section.declare(entry.shape);
+            if entry.bytes.start != run.end {
+                section.copy_run(&self.bytes[widen(&run)]);
+                run.start = entry.bytes.start;
+            }
+            run.end = entry.bytes.end;
+        });
+        section.copy_run(&self.bytes[widen(&run)]);
+    }
+
     #[inline]
     pub fn dots(&self, entry: &Entry<C>) -> &[NumberedDot] {
         &self.dots[widen(&entry.dots)]
     }
 
     fn place(&self, tick: u64) -> usize {
-        self.ticks.partition_point(|&other| other < tick)
+        // No two have one tick. So a recent one is near the end, which is in the processor's cache.
+        let later_max = self.ticks.last().map_or(0, |last| (last + 1).saturating_sub(tick));
+        let first = (self.ticks.len() as u64).saturating_sub(later_max) as usize;
+        first + self.ticks[first..].partition_point(|&other| other < tick)
     }
 
     fn close_holes(&mut self) {

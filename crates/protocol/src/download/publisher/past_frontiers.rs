@@ -28,6 +28,8 @@ pub(super) struct PastFrontiers {
 struct PastFrontier {
     number: u64,
     tick: u64,
+    /// How many dots it has. A search by those reads few frontiers, which lie all over the heap.
+    dots: u64,
     frontier: Arc<DotSet>,
     digest: [u8; 8],
 }
@@ -60,6 +62,7 @@ impl PastFrontiers {
         self.kept.push(PastFrontier {
             number: self.count,
             tick,
+            dots: frontier.len(),
             digest: digest(&frontier),
             frontier,
         });
@@ -88,12 +91,19 @@ impl PastFrontiers {
     }
 
     /// The moment of a device with `frontier`, unless that is from before the first past frontier.
-    fn place(&self, frontier: &DotSet) -> Option<Moment> {
-        let covered = self.kept.partition_point(|stone| frontier.covers(&stone.frontier));
+    pub fn place(&self, frontier: &DotSet) -> Option<Moment> {
+        let dots = frontier.len();
+        let smaller = &self.kept[..self.kept.partition_point(|stone| stone.dots <= dots)];
+        let covered = partition_point_near_end(smaller, |stone| frontier.covers(&stone.frontier));
         let later = &self.kept[covered.checked_sub(1)?..];
         let (first, last) = (later.first()?, later.last()?);
         let shared = frontier.intersection(&last.frontier);
-        let next = &later[later.partition_point(|stone| !stone.frontier.covers(&shared))];
+        let dots = shared.len();
+        let larger = &later[later.partition_point(|stone| stone.dots < dots)..];
+        let next = match larger.first()? {
+            stone if stone.frontier.covers(&shared) => stone,
+            _ => &larger[larger.partition_point(|stone| !stone.frontier.covers(&shared))],
+        };
         // It synced between the two. If they are close, a few spare values cost less than a request.
         let doubt_max = DOUBT_TICKS_MAX.min((last.tick - first.tick) / AGE_PER_DOUBT);
         let is_close = next.tick - first.tick <= doubt_max;
@@ -116,6 +126,33 @@ impl PastFrontiers {
             });
             if !spare {
                 self.kept.push(stone);
+            }
+        }
+    }
+}
+
+/// As `partition_point`, with few tests if that point is near the end.
+pub(super) fn partition_point_near_end<T>(items: &[T], holds: impl Fn(&T) -> bool) -> usize {
+    let (mut end, mut stride) = (items.len(), 1);
+    while let Some(at) = end.checked_sub(stride) {
+        if holds(&items[at]) {
+            return at + 1 + items[at + 1..end].partition_point(holds);
+        }
+        (end, stride) = (at, 2 * stride);
+    }
+    items[..end].partition_point(holds)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_from_the_end_finds_every_point() {
+        for length in 0..40 {
+            let items = Vec::from_iter(0..length);
+            for point in 0..=length {
+                assert_eq!(partition_point_near_end(&items, |&it| it < point), point);
             }
         }
     }

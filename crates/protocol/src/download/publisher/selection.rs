@@ -3,12 +3,15 @@
 //! Cost: a look at each record that is newer than the device's moment. With no moment, also at
 //! older ones, but for whole spans that the device's frontier covers.
 
+use driftwood_lattice::Dot;
+
 use super::{
-    feed::Feed,
+    feed::{Feed, Names},
     frontier::Frontier,
     ordered_log::{BUCKETS, Cargo, Entry, OrderedLog},
     values::Stay,
 };
+use crate::download::format::Section;
 
 /// A round goes through the buckets twice: for the large values, then for the records that name them.
 pub(super) const STEPS: u16 = 2 * BUCKETS;
@@ -58,9 +61,22 @@ pub(super) fn sorted_by_group<'a>(
 impl Feed {
     /// At least the size of the rows and values that came after `tick`, and of the bounds after `bounds_tick`.
     pub fn bytes_after(&self, tick: u64, bounds_tick: u64) -> usize {
-        self.rows.own_bytes_after(tick)
-            + self.bounds.own_bytes_after(bounds_tick)
-            + self.values.bytes_after(tick)
+        self.row_bytes_after(tick, bounds_tick) + self.values.bytes_after(tick)
+    }
+
+    /// The same without the values.
+    pub fn row_bytes_after(&self, tick: u64, bounds_tick: u64) -> usize {
+        self.rows.own_bytes_after(tick) + self.bounds.own_bytes_after(bounds_tick)
+    }
+
+    /// The values with these names that a row uses, each once.
+    pub fn select_named(&self, names: impl Iterator<Item = Dot>) -> Vec<SelectedRecord<'_>> {
+        let mut ticks = Vec::from_iter(names.filter_map(|it| self.values.tick_of(self.find(it)?)));
+        ticks.sort_unstable();
+        ticks.dedup();
+        let mut records = Vec::new();
+        self.add_values(&mut records, ticks.iter().map(|&it| self.values.log.get(it)).collect());
+        records
     }
 
     /// Adds the values that came after the tick `had`, and that the device `lacks`.
@@ -100,10 +116,27 @@ impl Feed {
         had: u64,
         frontier: &Frontier,
     ) {
+        let rows = self.rows_beyond(had, frontier);
+        records.extend(rows.map(|it| SelectedRecord::of(&self.rows, BUCKETS, it)));
+    }
+
+    /// Copies the same rows, and the bounds that have risen after `bounds_tick`, in the order of their logs.
+    pub fn copy_rows(
+        &self,
+        section: &mut Section,
+        had: u64,
+        frontier: &Frontier,
+        bounds_tick: u64,
+    ) {
+        section.reserve(self.row_bytes_after(had, bounds_tick));
+        self.rows.copy(self.rows_beyond(had, frontier), section);
+        self.bounds.copy(self.bounds.after(bounds_tick), section);
+    }
+
+    fn rows_beyond(&self, had: u64, frontier: &Frontier) -> impl Iterator<Item = &Entry<Names>> {
         let (log, has) = (&self.rows, |&dot: &_| frontier.contains(dot));
-        let lacks = |row: &&Entry<_>| !(has(&row.newest) && log.dots(row).iter().all(has));
-        let rows = log.beyond(had, frontier).filter(lacks);
-        records.extend(rows.map(|it| SelectedRecord::of(log, BUCKETS, it)));
+        let lacks = move |row: &&Entry<_>| !(has(&row.newest) && log.dots(row).iter().all(has));
+        log.beyond(had, frontier).filter(lacks)
     }
 
     /// Adds the bounds that have risen after the tick `had`.

@@ -116,6 +116,11 @@ impl Values {
         self.gone.extract_if(first..=last, |_, _| true).for_each(drop);
     }
 
+    /// Its tick in the log, if a row uses the value with this name.
+    pub fn tick_of(&self, name: NumberedDot) -> Option<u64> {
+        self.present.get(&name).map(|&(tick, ..)| tick)
+    }
+
     /// The value with this name, if a row uses it.
     pub fn named(&self, name: NumberedDot) -> Option<&Value> {
         self.present.get(&name).map(|(.., value)| value)

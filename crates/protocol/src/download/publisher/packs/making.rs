@@ -103,7 +103,9 @@ fn select<'a>(
     kind: Kind,
 ) -> (Vec<SelectedRecord<'a>>, usize) {
     let mut records = Vec::new();
-    feed.select_values(&mut records, 0, |value| {
+    // A value that has stayed since before that frontier was never absent after it.
+    let had = feed.past_frontiers.place(frontier.dots).map_or(0, |moment| moment.had);
+    feed.select_values(&mut records, had, |value| {
         frontier.contains(value.newest) && absent.contains(feed.dot(value.newest))
     });
     let left_out_bytes = if kind.is_lean { size(&std::mem::take(&mut records)) } else { 0 };

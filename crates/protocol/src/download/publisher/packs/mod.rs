@@ -6,7 +6,8 @@
 //!
 //! Every sync waits while a pack is made, and a storm or a bulk edit calls for dozens at once. So one
 //! is made at once only if no other will do. Until it is its turn, its devices get a pack from a little
-//! earlier, or one with a long tail. That costs them bytes, and they may have to ask for values by name.
+//! earlier, or one with a long tail. That costs them bytes. The old values that such a pack lacks come with
+//! the tail, which saves a second request.
 //!
 //! Cost: an answer copies a manifest. Making a pack takes a pass over the relation, and the core
 //! spends only so many bytes a second on that, whatever devices ask.
@@ -22,9 +23,13 @@ use driftwood_flow::Replica;
 use driftwood_lattice::{DotSet, Lattice};
 
 use self::tail::Tail;
-use super::{answer, checkpoints::Checkpoints, feed::Feed};
+use super::{
+    answer::{self, Needs},
+    checkpoints::Checkpoints,
+    feed::Feed,
+};
 use crate::download::{
-    PACKS_KEPT_BYTES, PackId, PackSizes, Request, pack::Manifest, request::Resume,
+    PACKS_KEPT_BYTES, PackId, PackSizes, Request, format::Section, pack::Manifest, request::Resume,
 };
 
 /// A pack is made again when its tail is larger than its own size divided by this.
@@ -166,15 +171,25 @@ impl Packs {
         self.packs.clear();
     }
 
-    /// A manifest and a tail that answer `request`, unless an ordinary piece would do better.
+    /// A manifest and a tail for a device with these `needs`, unless an ordinary piece would do better.
     pub fn answer(
         &mut self,
-        request: &Request,
+        needs: &Needs,
         source: Source,
         packer: &mut Packer,
     ) -> Option<Vec<Bytes>> {
-        let least_bytes = packer.sizes.least_bytes;
-        let mut answer = |is_lean| self.answer_with(Kind { is_lean }, request, source, packer);
+        let Needs { request, moment, tick, .. } = *needs;
+        let (seen, known) = (source.replica.catalog().seen(), needs.frontier.dots);
+        let PackSizes { least_bytes, checkpoint_edits, .. } = packer.sizes;
+        if !request.is_plain()
+            || !seen.covers(known)
+            || seen.len() - known.len() < checkpoint_edits
+            || moment
+                .is_some_and(|it| source.feed.bytes_after(it.had, tick.unwrap_or(0)) < least_bytes)
+        {
+            return None;
+        }
+        let mut answer = |is_lean| self.answer_with(Kind { is_lean }, needs, source, packer);
         let has_spares = request.spare_bytes as usize > least_bytes;
         has_spares.then(|| answer(true)).flatten().or_else(|| answer(false))
     }
@@ -182,23 +197,13 @@ impl Packs {
     fn answer_with(
         &mut self,
         kind: Kind,
-        request: &Request,
+        needs: &Needs,
         source: Source,
         packer: &mut Packer,
     ) -> Option<Vec<Bytes>> {
-        let Source { feed, run, replica } = source;
-        let (seen, tick) = (replica.catalog().seen(), feed.tick_of(request, run));
-        let (known, moment) = feed.past_frontiers.locate(&request.cursor.frontier, tick)?;
-        if !request.is_plain() || !seen.covers(known) {
-            return None;
-        }
+        let (Source { feed, replica, .. }, Needs { request, moment, tick, .. }) = (source, needs);
+        let (seen, known) = (replica.catalog().seen(), needs.frontier.dots);
         let (now, time, gap) = (seen.len(), known.len(), packer.sizes.checkpoint_edits);
-        let least_bytes = packer.sizes.least_bytes;
-        if now - time < gap
-            || moment.is_some_and(|it| feed.bytes_after(it.had, tick.unwrap_or(0)) < least_bytes)
-        {
-            return None;
-        }
         let earliest = |share: u64| time.saturating_sub(gap.max((now - time) / share));
         let checkpoint = self.checkpoints.base_of(known).time;
         let base = match moment {
@@ -257,13 +262,27 @@ impl Packs {
             self.packs.insert((kind, base), pack);
             chosen = Some(base);
         }
-        Some(self.packs.get_mut(&(kind, chosen?))?.answer(request, known, source))
+        let (chosen, mut missing) = (chosen?, Section::default());
+        let pack = self.packs.get_mut(&(kind, chosen))?;
+        // A device with spares may have those values, and a resumed one may get no use from the tail.
+        if chosen < checkpoint && !kind.is_lean && request.resume == Resume::Start {
+            let left = self.checkpoints.left_between(chosen, checkpoint);
+            let values = feed.select_named(left.filter(|&name| pack.base.contains(name)));
+            values.iter().for_each(|value| missing.copy(value.shape, value.bytes));
+        }
+        Some(pack.answer(request, known, missing, source))
     }
 }
 
 impl Pack {
-    /// The manifest for a device that has `known`, and the tail.
-    fn answer(&mut self, request: &Request, known: &DotSet, source: Source) -> Vec<Bytes> {
+    /// The manifest for a device that has `known`, and the tail. That has the `missing` values too, if they fit.
+    fn answer(
+        &mut self,
+        request: &Request,
+        known: &DotSet,
+        missing: Section,
+        source: Source,
+    ) -> Vec<Bytes> {
         let manifest = match request.resume {
             Resume::Records(step) => {
                 let rest = self.manifest.rest_from(step);
@@ -273,8 +292,12 @@ impl Pack {
         };
         let mut tail = self.tail.piece(source).to_vec();
         // A link that drops asks for small pieces, and may never last for a long tail.
-        if length(&tail) > answer::stretch(request.piece_bytes as usize) {
+        let room_bytes =
+            answer::stretch(request.piece_bytes.min(Request::PIECE_BYTES_MAX) as usize);
+        if length(&tail) > room_bytes {
             tail = self.tail.first_piece_of(request.piece_bytes, source);
+        } else if (1..=room_bytes - length(&tail)).contains(&missing.bytes()) {
+            tail = self.tail.piece_with(missing, source).unwrap_or(tail);
         }
         [manifest].into_iter().chain(tail).collect()
     }

@@ -10,7 +10,7 @@
 use bytes::Bytes;
 use driftwood_flow::Edition;
 
-use super::Source;
+use super::{Source, length};
 use crate::download::{
     Cursor, Request,
     format::{Section, SharedRecords, Writer},
@@ -66,6 +66,13 @@ impl Tail {
         &self.piece.insert((source.feed.tick, piece)).1
     }
 
+    /// The last [`Self::piece`], with these `values` in front. `None` if it was one of several.
+    pub fn piece_with(&self, values: Section, source: Source) -> Option<Vec<Bytes>> {
+        let needs =
+            Needs::new(source.feed, source.run, source.replica.catalog().seen(), &self.request)?;
+        self.assemble(values, &needs, source)
+    }
+
     /// The first piece of about `piece_bytes`, built afresh.
     pub fn first_piece_of(&self, piece_bytes: u32, source: Source) -> Vec<Bytes> {
         let request = Request { piece_bytes, ..self.request.clone() };
@@ -83,22 +90,27 @@ impl Tail {
             let (removed_dots, None) = needs.removed_dots(budget_bytes) else { return None };
             self.removed_dots = Some((died_at, removed_dots));
         }
-        let mut writer = Writer::new(self.removed_dots.clone()?.1);
-        let room_bytes = budget_bytes.saturating_sub(writer.bytes());
+        let room_bytes = budget_bytes.saturating_sub(length(&self.removed_dots.as_ref()?.1));
 
         let body = kept.and_then(|(body, last)| {
-            needs.select_after(last).iter().for_each(|it| self.later.copy(it.shape, it.bytes));
+            needs.copy_after(last, &mut self.later);
             let later_bytes = self.later.bytes();
             let is_fresh = later_bytes <= body.bytes() / BODY_PER_LATER;
             (is_fresh && body.bytes() + later_bytes <= room_bytes).then_some(body)
         });
-        let body = body.or_else(|| {
+        self.body = body.or_else(|| {
             self.later = Section::default();
             let mut body = Writer::default();
             needs.write(&mut body, 0, room_bytes).is_none().then(|| body.into_shared())
-        })?;
+        });
+        self.assemble(Section::default(), &needs, source)
+    }
+
+    fn assemble(&self, values: Section, needs: &Needs, source: Source) -> Option<Vec<Bytes>> {
+        let mut writer = Writer::new(self.removed_dots.clone()?.1);
         // The body has stops, and each says that all records of earlier steps have come. So it goes last.
-        (writer.records, writer.shared) = (self.later.clone(), self.body.insert(body).clone());
-        Some(writer.finish(&needs.header(), &feed.codebook))
+        (writer.values, writer.records) = (values, self.later.clone());
+        writer.shared = self.body.clone()?;
+        Some(writer.finish(&needs.header(), &source.feed.codebook))
     }
 }
