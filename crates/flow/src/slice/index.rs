@@ -77,8 +77,10 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
                 profile.iter().position(|held| held == part).map(Expr::Column)
             });
         }
-        let index =
-            |branch| BranchIndex { branch, postings: Postings::default(), lists: Lists::default() };
+        let index = |branch: Branch| {
+            let postings = Postings::new(matches!(branch.list, Some(ListTest::OfRow { .. })));
+            BranchIndex { branch, postings, lists: Lists::default() }
+        };
         let branches = branches.into_iter().map(index).collect();
         Self { branches, profile, profiles: Interner::default(), touched: None }
     }
@@ -142,12 +144,12 @@ impl<T: Ord + Hash + Clone> ClaimIndex<T> {
             }
 
             postings.read_ahead(terms.iter().map(|(term, _)| term));
-            let (mut tested, mut outcome) = (None, None);
+            let (mut tested, mut profile, mut outcome) = (None, &[][..], None);
             for (term, of_term) in &terms {
                 reader.note(term);
                 postings.each(term, |Posting { profile: number, item }| {
-                    let profile = self.profiles.get(*number);
                     if tested.replace(*number) != Some(*number) {
+                        profile = self.profiles.get(*number);
                         outcome = passes(&rest, profile, &open);
                     }
                     if let Some(chains) = &outcome {

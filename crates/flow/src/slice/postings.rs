@@ -8,10 +8,10 @@ use std::{collections::hash_map::Entry, hash::Hash};
 use driftwood_lattice::PackedMap;
 use foldhash::HashMap;
 
-use crate::{DenseMap, Key, graph::Sign};
+use crate::{DenseMap, Key, Value, graph::Sign};
 
 pub(super) struct Postings<T> {
-    lists: DenseMap<Key, List<T>>,
+    lists: ByTerm<List<T>>,
     /// How much more often than once an item has been added under a term.
     repeats: HashMap<(Key, T), u64>,
 }
@@ -22,7 +22,22 @@ enum List<T> {
     Many(PackedMap<T, ()>),
 }
 
+enum ByTerm<V> {
+    Any(DenseMap<Key, V>),
+    /// A search goes through thousands of these in order, so it neither hashes nor jumps about.
+    Numbered(Vec<Option<V>>),
+}
+
 impl<T: Ord + Hash + Clone> Postings<T> {
+    /// If `are_numbered`, each term is one integer, and those are dense from 0.
+    pub fn new(are_numbered: bool) -> Self {
+        let lists = match are_numbered {
+            true => ByTerm::Numbered(Vec::new()),
+            false => ByTerm::Any(DenseMap::default()),
+        };
+        Self { lists, repeats: HashMap::default() }
+    }
+
     pub fn apply(&mut self, term: Key, item: T, sign: Sign) {
         match sign {
             Sign::Added => self.add(term, item),
@@ -32,7 +47,8 @@ impl<T: Ord + Hash + Clone> Postings<T> {
 
     /// Readies the cache for a look under each of `terms`.
     pub fn read_ahead<'a>(&'a self, terms: impl Iterator<Item = &'a Key>) {
-        self.lists.read_ahead(terms, |(term, list)| {
+        let ByTerm::Any(lists) = &self.lists else { return };
+        lists.read_ahead(terms, |(term, list)| {
             term.len() + usize::from(matches!(list, List::One(_)))
         });
     }
@@ -83,8 +99,42 @@ impl<T: Ord + Hash + Clone> Postings<T> {
     }
 }
 
-impl<T> Default for Postings<T> {
-    fn default() -> Self {
-        Self { lists: DenseMap::default(), repeats: HashMap::default() }
+impl<V> ByTerm<V> {
+    #[inline]
+    fn get(&self, term: &Key) -> Option<&V> {
+        match self {
+            Self::Any(map) => map.get(term),
+            Self::Numbered(all) => all.get(number(term))?.as_ref(),
+        }
     }
+
+    fn get_mut(&mut self, term: &Key) -> Option<&mut V> {
+        match self {
+            Self::Any(map) => map.get_mut(term),
+            Self::Numbered(all) => all.get_mut(number(term))?.as_mut(),
+        }
+    }
+
+    fn insert_new(&mut self, term: Key, value: V) {
+        match self {
+            Self::Any(map) => map.insert_new(term, value),
+            Self::Numbered(all) => {
+                all.resize_with(all.len().max(number(&term) + 1), || None);
+                all[number(&term)] = Some(value);
+            }
+        }
+    }
+
+    fn remove(&mut self, term: &Key) {
+        match self {
+            Self::Any(map) => map.remove(term),
+            Self::Numbered(all) => all[number(term)] = None,
+        }
+    }
+}
+
+#[inline]
+fn number(term: &Key) -> usize {
+    let [Value::Int(number)] = term[..] else { unreachable!("the terms are numbers") };
+    number as usize
 }

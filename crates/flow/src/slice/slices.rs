@@ -167,7 +167,14 @@ impl Slices {
                 return Vec::new();
             }
         }
-        members.sort_unstable();
+        if self.subqueries.is_empty() {
+            // They are only their ids, which sort several times faster by themselves.
+            let mut ids = Vec::from_iter(members.iter().map(|member| member.id));
+            ids.sort_unstable();
+            members.iter_mut().zip(ids).for_each(|(member, id)| member.id = id);
+        } else {
+            members.sort_unstable();
+        }
         let mut count = 1;
         members.dedup_by(|next, kept| {
             count = if next.id == kept.id { count + usize::from(next != kept) } else { 1 };

@@ -305,7 +305,7 @@ fn bound_digest(bound: &(RelationId, Key), level: Level) -> u64 {
 
 /// The dot of a new row that came last: one that was not there `before`. Dots carry no time, so
 /// among those it goes by how far along its actor's sequence each one is.
-fn newest(support: &[Dot], before: &DotSet, seen: &DotSet) -> Dot {
+pub(super) fn newest(support: &[Dot], before: &DotSet, seen: &DotSet) -> Dot {
     let of_actor = |dots: &[Dot]| {
         let last_seq = seen.last_seq(dots[0].actor);
         // The later of an actor's dots is further along.

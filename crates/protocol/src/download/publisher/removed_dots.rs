@@ -2,7 +2,7 @@
 //!
 //! The whole set has about one run for each live row that was ever edited. Devices that are too far
 //! behind for the log share one encoding of it, and get what has died since that from the log. The
-//! others share the log's *pages*, and only the runs before and after those are encoded for each.
+//! others share the log's *pages*, and only the runs before those are encoded for each.
 
 use std::{cell::OnceCell, collections::VecDeque, ops::Range};
 
@@ -31,6 +31,8 @@ pub(super) struct RemovedDots {
     logged_after: u64,
     /// The removed dots of consecutive ticks, all after `logged_after`.
     pages: VecDeque<(Range<u64>, Bytes)>,
+    /// Those after the last page.
+    open_page: OnceCell<Bytes>,
 }
 
 impl RemovedDots {
@@ -46,6 +48,10 @@ impl RemovedDots {
     /// Adds removed dots at `tick`, and returns those that are new.
     pub fn merge(&mut self, dead: &DotSet, tick: u64) -> DotSet {
         let died = dead.difference(&self.all);
+        if died.is_empty() {
+            return died;
+        }
+        self.open_page.take();
         self.all.merge(&died);
         self.log.extend(died.runs().map(|run| (tick, run)));
         if self
@@ -100,11 +106,12 @@ impl RemovedDots {
     /// The log from the tick `first` on.
     fn paged(&self, first: u64) -> Vec<Bytes> {
         let start = self.pages.partition_point(|(ticks, _)| ticks.start < first);
-        let paged = self.pages.get(start).zip(self.pages.back());
-        let paged = paged.map_or(first..first, |((one, _), (other, _))| one.start..other.end);
-        let rest = self.logged(first..paged.start).chain(self.logged(paged.end..u64::MAX));
-        let pages = self.pages.range(start..).map(|(_, page)| page.clone());
-        pages.chain([encode_all(rest)]).collect()
+        let Some(((one, _), (last, _))) = self.pages.get(start).zip(self.pages.back()) else {
+            return vec![encode_all(self.logged(first..u64::MAX))];
+        };
+        let open = self.open_page.get_or_init(|| encode_all(self.logged(last.end..u64::MAX)));
+        let pages = self.pages.range(start..).map(|(_, page)| page).chain([open]).cloned();
+        pages.chain([encode_all(self.logged(first..one.start))]).collect()
     }
 
     fn logged(&self, ticks: Range<u64>) -> impl ExactSizeIterator<Item = DotRun> {

@@ -26,9 +26,9 @@ pub(super) struct SelectedRecord<'a> {
 }
 
 impl<'a> SelectedRecord<'a> {
-    /// `pass` is the first step of the pass that goes through `log`.
-    fn of<C: Cargo>(log: &'a OrderedLog<C>, pass: u16, entry: &'a Entry<C>) -> Self {
-        Self { step: pass + entry.bucket, shape: entry.shape, bytes: log.bytes(entry) }
+    /// A row or a bound.
+    fn of<C: Cargo>(log: &'a OrderedLog<C>, entry: &'a Entry<C>) -> Self {
+        Self { step: BUCKETS + entry.bucket, shape: entry.shape, bytes: log.bytes(entry) }
     }
 
     pub fn len(&self) -> usize {
@@ -106,7 +106,11 @@ impl Feed {
         records: &mut Vec<SelectedRecord<'a>>,
         values: Vec<&'a Entry<Stay>>,
     ) {
-        records.extend(values.into_iter().map(|it| SelectedRecord::of(&self.values.log, 0, it)));
+        records.extend(values.into_iter().map(|it| SelectedRecord {
+            step: it.bucket,
+            shape: it.shape,
+            bytes: self.values.bytes(it),
+        }));
     }
 
     /// Adds the rows that were born after the tick `had`, and have a dot beyond `frontier`.
@@ -117,7 +121,7 @@ impl Feed {
         frontier: &Frontier,
     ) {
         let rows = self.rows_beyond(had, frontier);
-        records.extend(rows.map(|it| SelectedRecord::of(&self.rows, BUCKETS, it)));
+        records.extend(rows.map(|it| SelectedRecord::of(&self.rows, it)));
     }
 
     /// Copies the same rows, and the bounds that have risen after `bounds_tick`, in the order of their logs.
@@ -142,7 +146,6 @@ impl Feed {
     /// Adds the bounds that have risen after the tick `had`.
     pub fn select_bounds<'a>(&'a self, records: &mut Vec<SelectedRecord<'a>>, had: u64) {
         records.reserve(self.bounds.most_after(had));
-        records
-            .extend(self.bounds.after(had).map(|it| SelectedRecord::of(&self.bounds, BUCKETS, it)));
+        records.extend(self.bounds.after(had).map(|it| SelectedRecord::of(&self.bounds, it)));
     }
 }

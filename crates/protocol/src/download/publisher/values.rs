@@ -12,12 +12,15 @@ use smallvec::SmallVec;
 
 use super::{
     frontier::NumberedDot,
-    ordered_log::{Cargo, OrderedLog},
+    ordered_log::{Cargo, Entry, OrderedLog},
 };
 use crate::download::format::{EncodedRecord, string};
 
 /// How many absences of one value are remembered. A device that last synced in an earlier one asks.
 pub(super) const ABSENCES_MAX: usize = 5;
+
+/// At least so many bytes of the latest values are also kept side by side: more than a small sync needs.
+const RECENT_BYTES: usize = 256 << 10;
 
 type Absences = SmallVec<[Range<u64>; 1]>;
 
@@ -31,6 +34,8 @@ pub(super) struct Values {
     gone: BTreeMap<NumberedDot, Absences>,
     /// The size of all that have ever been added.
     added_bytes: u64,
+    /// The whole records of the last of those, one after another. The values themselves lie all over the heap.
+    recent: Vec<u8>,
 }
 
 /// A value, while it is in the relation.
@@ -40,6 +45,8 @@ pub(super) struct Stay {
     absences: Absences,
     /// [`Values::added_bytes`], just before it came.
     bytes_before: u64,
+    /// The size of its whole record.
+    bytes: usize,
 }
 
 impl Cargo for Stay {
@@ -86,9 +93,30 @@ impl Values {
             absences.remove(1);
         }
         self.present.insert(name, (tick, 1, value.clone()));
-        let stay = Stay { value: value.clone(), absences, bytes_before: self.added_bytes };
-        self.added_bytes += (record.bytes.len() + stay.tail().len()) as u64;
+        let contents = string(value).unwrap_or_default();
+        let (bytes_before, bytes) = (self.added_bytes, record.bytes.len() + contents.len());
+        self.added_bytes += bytes as u64;
+        if bytes > RECENT_BYTES {
+            self.recent.clear();
+        } else {
+            if self.recent.len() + bytes > 2 * RECENT_BYTES {
+                self.recent.drain(..self.recent.len() - RECENT_BYTES);
+            }
+            self.recent.extend_from_slice(&record.bytes);
+            self.recent.extend_from_slice(contents);
+        }
+        let stay = Stay { value: value.clone(), absences, bytes_before, bytes };
         self.log.push(tick, hash, record, &[], name, stay);
+    }
+
+    /// A value's record, in one part or two.
+    #[inline]
+    pub fn bytes<'a>(&'a self, entry: &'a Entry<Stay>) -> [&'a [u8]; 2] {
+        let Stay { bytes_before, bytes, .. } = entry.cargo;
+        match (self.recent.len() as u64).checked_sub(self.added_bytes - bytes_before) {
+            Some(start) => [&self.recent[start as usize..][..bytes], &[]],
+            None => self.log.bytes(entry),
+        }
     }
 
     /// At least the size of the values that came after `tick`.

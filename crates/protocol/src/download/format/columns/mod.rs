@@ -17,6 +17,7 @@ mod column;
 mod layout;
 mod repeats;
 
+use driftwood_flow::read_ahead;
 use miniz_oxide::{
     deflate::core::{
         CompressionStrategy, CompressorOxide, TDEFLFlush, compress_to_output,
@@ -131,8 +132,11 @@ impl<'a> Split<'a> {
 
         let (mut columns, mut rest) = (vec![Vec::new(); layouts.columns], Vec::new());
         let mut repeats = Repeats::default();
-        for &(_, place) in order.iter().flatten() {
-            let (layout, mut own, mut tail) = read[place];
+        // Loops that do nothing else let the misses of the cache overlap.
+        let sorted = Vec::from_iter(order.concat().iter().map(|&(_, place)| read[place]));
+        for (layout, mut own, mut tail) in
+            read_ahead(sorted.into_iter(), |it| it.1.0.first().map_or(0, |&byte| byte.into()))
+        {
             columns[layouts.families[layout.family].shapes_column].push(layout.place as u64);
             repeats.begin_record();
             for &slot in &layout.slots {

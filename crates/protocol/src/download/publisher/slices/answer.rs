@@ -102,14 +102,13 @@ impl SliceFeed {
             // A row that has just entered may look up an old count. A key never changes slices.
             let had = tick.unwrap_or(0);
             bounds.extend(scanned.into_iter().filter(|&slot| self.bounds.rose_after(slot, had)));
-            bounds.retain(|&slot| self.bounds.digest(slot) != 0);
             records.extend(distinct(bounds).into_iter().map(|slot| self.bounds.record(slot)));
         }
 
         // However many values are wanted, leave room to end the round with the latest changes.
         let room_bytes = budget_bytes.saturating_sub(writer.bytes()).max(budget_bytes / 4);
         let first_step = if let Resume::Records(step) = request.resume { step } else { 0 };
-        read_ahead(records.iter().map(|it| touch(it.bytes[0]) ^ touch(it.bytes[1])));
+        read_ahead(records.iter().take_while(|it| it.is_value()).map(|it| touch(it.bytes[1])));
         let end = write_records(&mut writer, records, first_step, room_bytes, |_| None);
         if let Some(cursor) = request.slice.as_ref().filter(|_| is_same_edition && end.is_none()) {
             let whole = checksum(members.all.iter().map(|member| member.hash));
@@ -153,11 +152,8 @@ impl SliceFeed {
 
     /// The hashes of the members that the device has, and the members that it lacks.
     fn divide<'a>(&self, members: &'a [Member], device: &Device) -> (Vec<u64>, Vec<&'a Member>) {
-        let recent = members.iter().map(|it| self.row(it)).filter(|row| !device.is_later(row));
-        let recent = Vec::from_iter(recent.filter_map(|row| row.dots.first().zip(row.dots.last())));
-        read_ahead(recent.iter().map(|(first, last)| (first.actor ^ last.seq as u32) as usize));
-
-        let (mut unsent, mut sent) = (Vec::with_capacity(members.len()), Vec::new());
+        let mut unsent = Vec::with_capacity(members.len());
+        let mut sent = Vec::with_capacity(members.len());
         for member in members {
             match member.was_admitted && device.has_row(self.row(member)) {
                 true => unsent.push(member.hash),
@@ -167,12 +163,13 @@ impl SliceFeed {
         (unsent, sent)
     }
 
-    /// The slots of the bounds that these members look up. Some may repeat.
+    /// The slots of the bounds that these members look up, but for those at the bottom. Some may repeat.
     fn looked_up(&self, members: &[Member]) -> Vec<u32> {
         let mut slots = Vec::with_capacity(members.len());
         for &slot in members.iter().flat_map(|member| self.row(member).bounds()) {
             self.bounds.with_days(slot).for_each(|slot| slots.push(slot));
         }
+        slots.retain(|&slot| self.bounds.digest(slot) != 0);
         slots
     }
 
@@ -205,13 +202,15 @@ impl SliceFeed {
     /// The values of the `sent` members that the device lacks. When in doubt one stays behind, as the
     /// device can ask.
     fn select_values(&self, sent: &[&Member], device: &Device) -> Vec<SelectedRecord<'_>> {
-        let values = sent.iter().flat_map(|member| self.row(member).values());
+        let has_values = |it: &Member| it.was_admitted && device.is_later(self.row(it).values_tick);
+        let in_doubt = Vec::from_iter(sent.iter().filter(|member| !has_values(member)));
+        let values = in_doubt.iter().flat_map(|member| self.row(member).values());
         let values = Vec::from_iter(values.map(|&slot| self.values.get(slot)));
         read_ahead(values.iter().map(|value| value.name.actor as usize ^ value.absences.len()));
         read_ahead(values.iter().filter_map(|it| it.absences.first()).map(|it| it.end as usize));
 
-        let mut slots = Vec::with_capacity(sent.len());
-        for member in sent {
+        let mut slots = Vec::with_capacity(values.len());
+        for member in in_doubt {
             let lacks = |&&slot: &&u32| !member.was_admitted || device.lacks(self.values.get(slot));
             slots.extend(self.row(member).values().iter().filter(lacks));
         }
@@ -247,7 +246,7 @@ impl Members {
     fn find(asked: Asked, known: &DotSet, rows: &[Row], codebook: &mut Codebook) -> Self {
         let found = asked.slices.members(asked.claims);
         let own = found.iter().map(|member| &rows[member.id as usize]);
-        read_ahead(own.map(|row| row.hash as usize ^ row.slots.len() ^ row.dots.len()));
+        read_ahead(own.map(|row| row.hash as usize ^ row.slots.len() ^ row.bytes.len()));
 
         let mut memberships = Vec::new();
         let all = Vec::from_iter(found.iter().map(|member| {
@@ -270,13 +269,14 @@ impl Device<'_> {
     fn has_row(&self, row: &Row) -> bool {
         // Under `NOT EXISTS`, a row's next match takes the place of one that has gone, and has no new dot.
         let is_new = self.tick.is_some_and(|tick| row.tick > tick);
-        self.is_later(row) || !is_new && row.dots.iter().all(|&dot| self.frontier.contains(dot))
+        let has = |&dot: &_| self.frontier.contains(dot);
+        self.is_later(row.tick) || !is_new && row.newest.iter().chain(&row.dots).all(has)
     }
 
-    /// Whether it certainly synced after the row was born.
+    /// Whether it certainly synced after this tick.
     #[inline]
-    fn is_later(&self, row: &Row) -> bool {
-        self.moment.is_some_and(|moment| row.tick <= moment.had)
+    fn is_later(&self, tick: u64) -> bool {
+        self.moment.is_some_and(|moment| tick <= moment.had)
     }
 
     fn lacks(&self, value: &LargeValue) -> bool {

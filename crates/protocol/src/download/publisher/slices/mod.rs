@@ -16,7 +16,7 @@ use driftwood_lattice::{Dot, DotSet};
 use smallvec::SmallVec;
 
 use self::{bounds::Bounds, values::Values};
-use super::{frontier::NumberedDot, past_frontiers::PastFrontiers};
+use super::{feed::newest, frontier::NumberedDot, past_frontiers::PastFrontiers};
 use crate::download::{format::Codebook, slice::row_hash};
 
 /// Shapes and bounds that no row needs any more are tolerated up to twice the rest, plus this.
@@ -43,11 +43,15 @@ struct Row {
     hash: u64,
     /// When it was born.
     tick: u64,
+    /// When the last of its large values came. A device that synced later has them all.
+    values_tick: u64,
+    /// The dot that a device is likeliest to lack. Testing it first spares a look at the others.
+    newest: Option<NumberedDot>,
     shape: u32,
     value_count: u16,
     /// The slots of its large values, and then those of the bounds that it looks up.
     slots: SmallVec<[u32; 2]>,
-    bytes: Box<[u8]>,
+    bytes: SmallVec<[u8; 24]>,
     dots: Box<[NumberedDot]>,
 }
 
@@ -71,9 +75,10 @@ impl SliceFeed {
         self.rows.resize_with(length.max(self.rows.len()), Row::default);
 
         // Births come first, so that a value never looks absent while its row is being replaced.
+        let before = self.past_frontiers.last().cloned().unwrap_or_default();
         for born in &delta.born {
             self.tick += 1;
-            self.rows[born.id as usize] = self.encode(born, slices, replica.catalog());
+            self.rows[born.id as usize] = self.encode(born, slices, replica.catalog(), &before);
         }
         self.tick += 1;
         for &id in &delta.died {
@@ -115,7 +120,8 @@ impl SliceFeed {
         self.codebook.shape_count() + self.bounds.len() + self.values.len()
     }
 
-    fn encode(&mut self, born: &Born, slices: &Slices, catalog: &Catalog) -> Row {
+    /// `before` has the edits from before this step.
+    fn encode(&mut self, born: &Born, slices: &Slices, catalog: &Catalog, before: &DotSet) -> Row {
         let (row, support) = (&born.derivation.row, born.derivation.support.dots());
         let cells = || catalog.cells_under(&support);
         let record = self.codebook.derivation(born.carrier, row, &support, cells);
@@ -130,15 +136,19 @@ impl SliceFeed {
         for &(index, value) in &record.named {
             slots.push(self.values.acquire(support[index], value, self.tick, &mut self.codebook));
         }
+        let values_tick = slots.iter().map(|&slot| self.values.get(slot).came_at()).max();
         slots
             .extend(slices.needs(born.carrier, row).map(|(key, need)| self.bounds.slot(key, need)));
-        let number = |&Dot { actor, seq }: &Dot| NumberedDot {
+        let mut number = |&Dot { actor, seq }: &Dot| NumberedDot {
             actor: self.codebook.actor_number(actor),
             seq,
         };
         Row {
             hash: row_hash(born.carrier, &columns, &support),
             tick: self.tick,
+            values_tick: values_tick.unwrap_or(0),
+            newest: (!support.is_empty())
+                .then(|| number(&newest(&support, before, catalog.seen()))),
             shape: record.shape,
             value_count: record.named.len() as u16,
             slots,

@@ -39,6 +39,13 @@ pub(super) struct LargeValue {
     start: SmallVec<[u8; 16]>,
 }
 
+impl LargeValue {
+    /// When it last came to be used, if it is.
+    pub fn came_at(&self) -> u64 {
+        self.absences.last().map_or(0, |absence| absence.end)
+    }
+}
+
 impl Values {
     pub fn len(&self) -> usize {
         self.all.len()
