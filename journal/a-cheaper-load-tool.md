@@ -60,3 +60,26 @@ Those are half of what is left, and only checking less would shrink them: `MSG_T
 - Every step drew all the phones twice, for the caps and for the share, and so did each restart after a power cut. `install` now keeps the caps and its own phones' numbers.
 
 A light phone that waits for its next sync still has a task of its own in `attach`, where `load` has 16 bytes in a heap.
+
+## The third attempt
+
+At full size the tool shares its machines with the edges, and took more CPU than they did. **It now takes a quarter less in `attach`.**
+Three edges and three `attach play` shared four cores, at 215 returns and about 250 small syncs a second. Other work ran on the cores' siblings, so only the ratio to the edges' CPU, whose build stayed the same, means anything. One run each.
+
+| | The tool's CPU over the edges' | Its sleeps in 10 s |
+|---|---|---|
+| `33facc9d` | 1.58 | 51,561 |
+| The same with one thread for four | 1.39 | 30,295 |
+| A thread for each 200 syncs of the busiest second, and all of the changes below | 1.23, 1.20 | 18,354, 18,779 |
+
+| Change | Share before, %, and after | Why |
+|---|---|---|
+| Batches are announced in groups, 0.1 to 0.3 s ahead | `fdatasync` 5.5, 1.2 | Each sync woke a thread for its own fsync, and its wait included that. The history still has the true time of sending. After a power cut, a batch that was announced and due counts as sent. |
+| Phones with the same rows and bounds share one list | 2.5, 1.0 | Those that one turn of an edge answers have the same. |
+| A pack's parts are joined once, and not by each phone | 1.9 in `load`, under 0.5 | Each of 27 parts had a few bits of nearly every word. |
+| aws-lc's X25519 | about 5, 3 | It sends the same bytes as ring's. |
+| A byte of headroom for each campaign; one map for bounds' numbers | 2.1; 1.2 before | They were misses of the cache in arrays of 360 KB. |
+
+**What stands in the way.** Nothing of ours is over 3%. Code that runs once for each sync runs from cold caches, five to ten times slower than in a loop, and only delaying phones until several are due would cure that.
+Receiving packs is 17 to 28%, of which the copy is 6. Most of the rest is the *edge's* sending, which on loopback runs when the tool acknowledges: this kernel's congestion control is BBR without `fq`, and each timer for pacing costs a virtual machine an exit.
+A larger receive buffer would move that work to the edge, and so change what is measured.

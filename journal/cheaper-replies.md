@@ -51,3 +51,39 @@ We did not reproduce the 520 MB that was once seen, and did not run the full siz
 - A pack is still made on the core's thread: 8 to 10 ms for 1.8 MB, and 13 to 17 in columns. Its records are borrowed from the feed, so another thread would need a copy first.
 - Copying payloads into one flat log would save their cache misses, and double their memory.
 - The removed dots since a pack are sorted and encoded for each tail: 0.4% of the storm.
+
+## The second attempt
+
+Replies and packs were 3.3% of each of 300 real edges, where all phones have one frontier. On three edges they were 2.7% of `storm.toml` once its packs were made, 13% of `steady.toml`, 21% of `churn.toml` and 33% of `targeted.toml`.
+Figures are shares of the edges' samples, in one profile each, without link-time optimisation and on crowded cores.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| A small piece's rows and bounds are copied in runs, straight from their logs. They need no order, since they lie between the same two stops | `steady.toml` | 4.1 | 3.0 |
+| A pack looks for values that came back only among those that came after its start | `steady.toml` | 0.7 | 0.1 |
+| A slice: lists are filed by their numbers, ids are sorted alone, and a row has its bytes, its newest dot and its values' tick in itself | `targeted.toml` | 32.0 | 24.1 |
+
+**A cursor is placed by its size first.** The two searches among past frontiers read 16 of them, from cold memory, and were made twice for a small sync: a tenth of the replies' cost on real machines. Most now read one or two.
+
+**A phone that gets an earlier checkpoint's pack needs no second request.** It lacked the values that had left between the two checkpoints and come back since, and asked for those by name, a tick later. That was most of the phones of a storm's first seconds.
+The checkpoints have those names, so the values now come with the tail, up to 120 KB. The test `in_a_crowd_a_phone_gets_an_earlier_phones_pack_until_it_is_the_turn_of_its_own` counts the requests.
+
+### Fewer packs: not kept
+
+120 phones that left between 60 and 84 hours ago. Rows compress better in larger parts, and we hoped that this would pay for wider gaps between checkpoints.
+
+| Largest gap | A part of rows, KB | Packs | Bytes |
+|---|---|---|---|
+| **1/32** | **64** | **16** | **1,690,408** |
+| 1/32 | 128 | 16 | 1,684,884 |
+| 1/32 | 256 | 16 | 1,683,001 |
+| 1/20 | 128 | 11 | 1,694,536 |
+| 1/16 | 128 | 8 | 1,712,566 |
+
+**A wrong guess:** we expected 1.5% from larger parts, and got 0.3. Half as many packs cost 1.3% more bytes, and a cut download would lose more.
+
+### Weighed on paper
+
+- **One file in order of birth, of which each phone gets the end.** A manifest could name that. But a cut download could not go on in another edge's pack, and values that left and came back would add some 400 KB.
+- **One section of rows for several packs.** Rows are 60% of a pack's cost. Sharing them over an eighth of the age costs 0.35% more bytes, and would save about 1% of an edge in a storm. In `steady.toml` and `churn.toml` it saves little, since packs would expire with the oldest of their group.
+- **A deflate of our own,** for runs and Huffman codes only: a fifth of a pack's cost, for a second encoder to keep.

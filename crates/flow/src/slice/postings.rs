@@ -3,7 +3,7 @@
 //! It counts as [`Index`](crate::graph::Index) does, but keeps the counts aside, since nearly all
 //! are one. With millions of items of a few bytes, that halves its size.
 
-use std::{collections::hash_map::Entry, hash::Hash};
+use std::{collections::hash_map::Entry, hash::Hash, hint::black_box};
 
 use driftwood_lattice::PackedMap;
 use foldhash::HashMap;
@@ -47,10 +47,14 @@ impl<T: Ord + Hash + Clone> Postings<T> {
 
     /// Readies the cache for a look under each of `terms`.
     pub fn read_ahead<'a>(&'a self, terms: impl Iterator<Item = &'a Key>) {
-        let ByTerm::Any(lists) = &self.lists else { return };
-        lists.read_ahead(terms, |(term, list)| {
-            term.len() + usize::from(matches!(list, List::One(_)))
-        });
+        let touch = |list: &List<T>| usize::from(matches!(list, List::One(_)));
+        match &self.lists {
+            ByTerm::Any(lists) => lists.read_ahead(terms, |(term, list)| term.len() + touch(list)),
+            ByTerm::Numbered(lists) => {
+                let places = terms.filter_map(|term| lists.get(number(term)));
+                black_box(places.map(|place| usize::from(place.is_some())).sum::<usize>());
+            }
+        }
     }
 
     /// Calls `visit` with each item under `term`, in order.

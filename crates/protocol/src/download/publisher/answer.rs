@@ -13,7 +13,7 @@ use super::{
     frontier::Frontier,
     ordered_log::BUCKETS,
     past_frontiers::Moment,
-    selection::{STEPS, SelectedRecord, sorted_by_group},
+    selection::{STEPS, SelectedRecord, length, sorted_by_group},
 };
 use crate::download::{
     Request,
@@ -254,10 +254,6 @@ pub(super) fn write_records<'a>(
 
 fn stop_bytes(room_bytes: usize) -> usize {
     STOP_BYTES.min(room_bytes / 2)
-}
-
-fn length(records: &[SelectedRecord]) -> usize {
-    records.iter().map(SelectedRecord::len).sum()
 }
 
 /// The most that the last piece of a round may hold: a little over is better than another request.

@@ -40,6 +40,11 @@ impl<'a> SelectedRecord<'a> {
     }
 }
 
+/// The size of `records`.
+pub(super) fn length(records: &[SelectedRecord]) -> usize {
+    records.iter().map(SelectedRecord::len).sum()
+}
+
 /// `records` in the order of the `group` of their steps, which is below `groups`, and otherwise as they were.
 pub(super) fn sorted_by_group<'a>(
     records: &[SelectedRecord<'a>],

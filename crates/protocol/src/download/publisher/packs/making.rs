@@ -14,7 +14,7 @@ use crate::download::{
         checkpoints::Absent,
         feed::Feed,
         frontier::Frontier,
-        selection::{STEPS, SelectedRecord, sorted_by_group},
+        selection::{STEPS, SelectedRecord, length, sorted_by_group},
     },
     request::Position,
 };
@@ -45,7 +45,7 @@ impl Packs {
         let frontier = Frontier::new(base, seen, feed.codebook.actors());
         let (records, left_out_bytes) = select(feed, &frontier, &absent, kind);
         // A pack takes a request of its own. A lean one takes yet another, for the values that the device lacks.
-        let (size, least_bytes) = (size(&records), packer.sizes.least_bytes);
+        let (size, least_bytes) = (length(&records), packer.sizes.least_bytes);
         let is_sized = least_bytes <= if kind.is_lean { left_out_bytes } else { size }
             && size as u64 <= BURST_BYTES / 2;
         if !is_sized || spare_bytes < left_out_bytes {
@@ -108,13 +108,9 @@ fn select<'a>(
     feed.select_values(&mut records, had, |value| {
         frontier.contains(value.newest) && absent.contains(feed.dot(value.newest))
     });
-    let left_out_bytes = if kind.is_lean { size(&std::mem::take(&mut records)) } else { 0 };
+    let left_out_bytes = if kind.is_lean { length(&std::mem::take(&mut records)) } else { 0 };
     feed.select_new_values(&mut records, frontier);
     feed.select_rows(&mut records, 0, frontier);
     feed.select_bounds(&mut records, 0);
     (records, left_out_bytes)
-}
-
-fn size(records: &[SelectedRecord]) -> usize {
-    records.iter().map(SelectedRecord::len).sum()
 }

@@ -27,9 +27,10 @@ use super::{
     answer::{self, Needs},
     checkpoints::Checkpoints,
     feed::Feed,
+    selection::{self, SelectedRecord},
 };
 use crate::download::{
-    PACKS_KEPT_BYTES, PackId, PackSizes, Request, format::Section, pack::Manifest, request::Resume,
+    PACKS_KEPT_BYTES, PackId, PackSizes, Request, pack::Manifest, request::Resume,
 };
 
 /// A pack is made again when its tail is larger than its own size divided by this.
@@ -40,6 +41,9 @@ const AGE_PER_WASTE: u64 = 8;
 const AGE_PER_STOPGAP: u64 = 2;
 /// The same, for a pack that starts from another device's frontier.
 const AGE_PER_BORROWED: u64 = 16;
+/// The values that an earlier pack lacks go with its tail if the two are no larger than this. A cut
+/// download loses its tail, and an edge that is short of memory refuses larger replies.
+const TAIL_WITH_VALUES_BYTES: usize = 120 << 10;
 /// A pack that can wait is made once so many answers have been given since the last, or a round has begun.
 const ANSWERS_PER_PACK: u32 = 16;
 /// With more answers than that allows, so many are spread over a round. Each takes about a dozen returns' time.
@@ -262,15 +266,14 @@ impl Packs {
             self.packs.insert((kind, base), pack);
             chosen = Some(base);
         }
-        let (chosen, mut missing) = (chosen?, Section::default());
+        let (chosen, mut missing) = (chosen?, Vec::new());
         let pack = self.packs.get_mut(&(kind, chosen))?;
         // A device with spares may have those values, and a resumed one may get no use from the tail.
         if chosen < checkpoint && !kind.is_lean && request.resume == Resume::Start {
             let left = self.checkpoints.left_between(chosen, checkpoint);
-            let values = feed.select_named(left.filter(|&name| pack.base.contains(name)));
-            values.iter().for_each(|value| missing.copy(value.shape, value.bytes));
+            missing = feed.select_named(left.filter(|&name| pack.base.contains(name)));
         }
-        Some(pack.answer(request, known, missing, source))
+        Some(pack.answer(request, known, &missing, source))
     }
 }
 
@@ -280,7 +283,7 @@ impl Pack {
         &mut self,
         request: &Request,
         known: &DotSet,
-        missing: Section,
+        missing: &[SelectedRecord],
         source: Source,
     ) -> Vec<Bytes> {
         let manifest = match request.resume {
@@ -296,7 +299,9 @@ impl Pack {
             answer::stretch(request.piece_bytes.min(Request::PIECE_BYTES_MAX) as usize);
         if length(&tail) > room_bytes {
             tail = self.tail.first_piece_of(request.piece_bytes, source);
-        } else if (1..=room_bytes - length(&tail)).contains(&missing.bytes()) {
+        } else if !missing.is_empty()
+            && length(&tail) + selection::length(missing) <= room_bytes.min(TAIL_WITH_VALUES_BYTES)
+        {
             tail = self.tail.piece_with(missing, source).unwrap_or(tail);
         }
         [manifest].into_iter().chain(tail).collect()

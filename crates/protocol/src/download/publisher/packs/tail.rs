@@ -15,7 +15,10 @@ use crate::download::{
     Cursor, Request,
     format::{Section, SharedRecords, Writer},
     pack::Manifest,
-    publisher::answer::{self, Needs},
+    publisher::{
+        answer::{self, Needs},
+        selection::SelectedRecord,
+    },
 };
 
 /// The body is selected again once the later records are larger than its size divided by this.
@@ -67,7 +70,7 @@ impl Tail {
     }
 
     /// The last [`Self::piece`], with these `values` in front. `None` if it was one of several.
-    pub fn piece_with(&self, values: Section, source: Source) -> Option<Vec<Bytes>> {
+    pub fn piece_with(&self, values: &[SelectedRecord], source: Source) -> Option<Vec<Bytes>> {
         let needs =
             Needs::new(source.feed, source.run, source.replica.catalog().seen(), &self.request)?;
         self.assemble(values, &needs, source)
@@ -103,14 +106,19 @@ impl Tail {
             let mut body = Writer::default();
             needs.write(&mut body, 0, room_bytes).is_none().then(|| body.into_shared())
         });
-        self.assemble(Section::default(), &needs, source)
+        self.assemble(&[], &needs, source)
     }
 
-    fn assemble(&self, values: Section, needs: &Needs, source: Source) -> Option<Vec<Bytes>> {
+    fn assemble(
+        &self,
+        values: &[SelectedRecord],
+        needs: &Needs,
+        source: Source,
+    ) -> Option<Vec<Bytes>> {
         let mut writer = Writer::new(self.removed_dots.clone()?.1);
+        values.iter().for_each(|value| writer.values.copy(value.shape, value.bytes));
         // The body has stops, and each says that all records of earlier steps have come. So it goes last.
-        (writer.values, writer.records) = (values, self.later.clone());
-        writer.shared = self.body.clone()?;
+        (writer.records, writer.shared) = (self.later.clone(), self.body.clone()?);
         Some(writer.finish(&needs.header(), &source.feed.codebook))
     }
 }

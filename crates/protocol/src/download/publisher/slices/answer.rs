@@ -246,7 +246,7 @@ impl Members {
     fn find(asked: Asked, known: &DotSet, rows: &[Row], codebook: &mut Codebook) -> Self {
         let found = asked.slices.members(asked.claims);
         let own = found.iter().map(|member| &rows[member.id as usize]);
-        read_ahead(own.map(|row| row.hash as usize ^ row.slots.len() ^ row.bytes.len()));
+        read_ahead(own.map(|row| row.hash as usize ^ row.bytes.len()));
 
         let mut memberships = Vec::new();
         let all = Vec::from_iter(found.iter().map(|member| {

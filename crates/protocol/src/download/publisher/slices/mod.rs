@@ -38,19 +38,21 @@ pub(super) struct SliceFeed {
     first_clutter: usize,
 }
 
+/// Two lines of the cache. An answer reads both ahead.
 #[derive(Default)]
+#[repr(C, align(64))]
 struct Row {
     hash: u64,
     /// When it was born.
     tick: u64,
     /// When the last of its large values came. A device that synced later has them all.
     values_tick: u64,
-    /// The dot that a device is likeliest to lack. Testing it first spares a look at the others.
-    newest: Option<NumberedDot>,
     shape: u32,
     value_count: u16,
     /// The slots of its large values, and then those of the bounds that it looks up.
     slots: SmallVec<[u32; 2]>,
+    /// The dot that a device is likeliest to lack. Testing it first spares a look at the others.
+    newest: Option<NumberedDot>,
     bytes: SmallVec<[u8; 24]>,
     dots: Box<[NumberedDot]>,
 }
