@@ -347,6 +347,13 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [An application of `c662031f` was current on a view that it could not compile](old-game-was-current-on-its-own-definition.md)
 - [Lesser faults of tables that devices write](rows-lesser-faults.md)
 - [Users' names met the exporter's own](users-names-met-the-exporters.md)
+- [The export drifted from the edges](export-drifted-from-the-edges.md)
+- [A closed day's delete lost to a fast clock](closed-days-delete-lost-to-a-fast-clock.md)
+- [The export joined the columns of rival files](export-joined-rival-columns.md)
+- [The export took a skipped delete for done](export-took-a-skipped-delete-for-done.md)
+- [A webhook kept its gap from the receiver](webhook-kept-its-gap-from-the-receiver.md)
+- [`status` failed with nothing to compare](status-failed-with-nothing-to-compare.md)
+- [A mask came back to an earlier application](mask-came-back-to-an-earlier-application.md)
 - [One like value hid that an update was overruled](like-value-hid-an-overruled-update.md)
 - [A lost reply hid that a later update was overruled](lost-reply-hid-an-overruled-update.md)
 - [A sale behind two saves still counted its stock](sale-behind-two-saves-counted-its-stock.md)

@@ -2,6 +2,7 @@
 
 mod edited;
 mod error;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod memory;
 mod process;
 mod repairs;
@@ -114,6 +115,7 @@ impl Server {
             cluster: file.id,
             seat,
             charter: charter.clone(),
+            revision: http::Revision::default(),
             inbox,
             links: links.clone(),
             webhooks: webhooks::Hooks::new(&data),
