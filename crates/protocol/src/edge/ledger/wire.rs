@@ -27,7 +27,7 @@ fields!(Holding => proto::Holding {
 fields!(Admissions => proto::Admissions { of_batch, of_others });
 fields!((BatchId, Runs) => proto::BatchRuns { id: needed, runs });
 fields!((Batch, Runs) => proto::Admitted { batch: needed, runs });
-variants!(Offered => Form { Id, Batch, Admitted, Inquiry, Held, Durable } in proto::Offered.form);
+variants!(Offered => Form { Id, Batch, Admitted, Inquiry, Held, Durable, Sole } in proto::Offered.form);
 
 fields!(FoldedAsk => proto::FoldedAsk { ledger, generation, ticket, digests, at_least: opaque });
 fields!(FoldedAnswer => proto::FoldedAnswer {

@@ -81,7 +81,7 @@ impl Ledgers {
     /// The part of that which may be safe, and which no prompt edge owes too.
     pub fn safe_owed_to(&self, keeper: EdgeId, links: &Links, now: Millis) -> Owed {
         let is_left_to_this_edge = |id: BatchId| {
-            // A stand-in owes a batch only if it has been told to, and that word may be lost.
+            // A stand-in owes a batch only if it has been told to, which one of an earlier release is not.
             let will_pass_on = |it| {
                 links.is_prompt(it, now)
                     && (self.is_keeper(it, id.ledger) || !self.keeps(id.ledger))

@@ -38,6 +38,8 @@ pub(in crate::edge) enum Offered {
     Held(BatchId),
     /// From a mate: the batch has its third copy on a stand-in, or is folded without one. It has no answer.
     Durable(BatchId),
+    /// From a keeper to a stand-in: no mate is known to have the batch, so it is owed to them. It has no answer.
+    Sole(BatchId),
 }
 
 #[derive(Debug)]
@@ -80,7 +82,7 @@ impl Holding {
 impl Offered {
     fn bytes(&self) -> usize {
         match self {
-            Self::Id(_) | Self::Held(_) | Self::Durable(_) => size_of::<BatchId>(),
+            Self::Id(_) | Self::Held(_) | Self::Durable(_) | Self::Sole(_) => size_of::<BatchId>(),
             Self::Batch(batch) | Self::Admitted((batch, _)) | Self::Inquiry(batch) => {
                 size_of::<Batch>() + batch.bytes()
             }
@@ -141,6 +143,10 @@ impl Ledgers {
             &Offered::Id(id) => (id, false, None),
             &Offered::Held(id) => {
                 self.note_holder(from, id, io);
+                return None;
+            }
+            &Offered::Sole(id) => {
+                self.note_sole(id, io);
                 return None;
             }
             &Offered::Durable(id) => {
@@ -402,15 +408,15 @@ impl Ledgers {
         self.press_undelivered(io);
         self.find_stand_ins(io);
         self.find_third_disks(io);
-        let mut receipts = self.make_receipts(tree, io);
-        receipts.extend(self.warn_stand_ins(tree, io));
+        let receipts = self.make_receipts(tree, io);
         for (to, offers) in std::mem::take(&mut self.offers) {
             let mut offers = offers.into_iter().peekable();
             while offers.peek().is_some() {
                 let (mut message, mut bytes) = (Vec::new(), 0);
                 while let Some(offer) = offers.next_if(|_| bytes < MESSAGE_BYTES) {
                     bytes += offer.bytes();
-                    message.push(offer);
+                    let warning = self.warning(to, &offer, io);
+                    message.extend([offer].into_iter().chain(warning));
                 }
                 io.send(to, Message::Offer(io.links.session(to), message));
             }

@@ -12,6 +12,7 @@
 
 use std::collections::BTreeMap;
 
+use driftwood_wire::edge::Feature;
 use smallvec::SmallVec;
 
 use crate::{
@@ -21,9 +22,7 @@ use crate::{
         Io,
         lag::DELAY_MAX_MS,
         ledger::{Holding, Ledgers, Offered, PendingLog, RetryKind},
-        links::{Links, Session},
-        message::Message,
-        tree::Tree,
+        links::Links,
         tuning::{AGE_MAX_MS, REQUEST_MS, ROUND_MS},
     },
 };
@@ -217,35 +216,27 @@ impl Ledgers {
                 .any(|&it| io.links.is_alive(it, io.now) && !io.links.is_straggler(it))
     }
 
-    /// What follows this turn's offers to stand-ins, where no mate has the batch. A stand-in must owe that before it is safe.
-    pub(super) fn warn_stand_ins(&self, tree: &Tree, io: &mut Io) -> Vec<(EdgeId, Message)> {
-        let mut warnings = Vec::new();
-        for (&to, offers) in &self.offers {
-            let mut holdings = Vec::new();
-            for offer in offers {
-                if let Offered::Batch(Batch { id, .. }) = *offer
-                    && !self.is_keeper(to, id.ledger)
-                    && (self.is_sole(id, io)
-                        || io.links.straggling.is_on() && self.is_stranded(id, io))
-                {
-                    holdings.push(self.holding(to, id, false, tree, io));
-                }
-            }
-            if !holdings.is_empty() {
-                warnings.push((to, Message::Have(Session::default(), holdings)));
-            }
-        }
-        warnings
+    /// What follows an offer to a stand-in, if no mate has the batch. The stand-in must owe that before it is safe.
+    pub(super) fn warning(&self, to: EdgeId, offer: &Offered, io: &Io) -> Option<Offered> {
+        let &Offered::Batch(Batch { id, .. }) = offer else { return None };
+        let is_told =
+            !self.is_keeper(to, id.ledger) && io.links.has_feature(to, Feature::SoleCopies);
+        let is_slow = || io.links.straggling.is_on() && self.is_unshared(id, io.links);
+        (is_told && (self.is_sole(id, io) || is_slow())).then_some(Offered::Sole(id))
     }
 
-    /// Takes a keeper's answer about a carried batch. One that it [alone](Self::is_sole) has is still owed to the others.
-    pub(super) fn note_keepers_word(&mut self, holding: &Holding, io: &Io) {
-        let id = holding.id;
-        if holding.on_disk && !holding.is_stranded && !holding.is_sole {
-            self.undelivered.batches.remove(&id);
-        }
-        if holding.is_sole && self.holds(id) && keepers_with(id, &self.layout, io.links) < 2 {
+    /// A keeper has said that it [alone](Self::is_sole) has a carried batch, which is then still owed to the others.
+    pub(super) fn note_sole(&mut self, id: BatchId, io: &Io) {
+        if self.holds(id) && keepers_with(id, &self.layout, io.links) < 2 {
             self.undelivered.insert(id, io.now).is_sole = true;
+        }
+    }
+
+    pub(super) fn note_keepers_word(&mut self, holding: &Holding, io: &Io) {
+        if holding.is_sole {
+            self.note_sole(holding.id, io);
+        } else if holding.on_disk && !holding.is_stranded {
+            self.undelivered.batches.remove(&holding.id);
         }
     }
 
