@@ -67,6 +67,11 @@ We had rejected the own total as a prior, since it may count an earlier commit o
 | A second prior, from before the unsettled ties | An edge that only hears totals does not know which cells a tie has raised. It would keep their earlier totals for as long as a split lasts. |
 | No prior | The edge's own saved add hides under any total that it knows. |
 
+## What a tie's answer carries
+
+An edge that lacked a tie asked for everything, and the answer carried every total that its sender had heard and the asker had not. A few hundred writes a second, each with an edit and an add, made each pair of edges trade the cluster's totals outside the tree, and nobody was current.
+An edge now keeps the cells that each unsettled tie has raised, and an ask that is only for ties is answered with the edits and those cells' totals. An older edge ignores the flag and answers in full.
+
 ## What is left
 
 - **Concurrent writes to one key can show both edits and one add,** with no fault. Commit `8fa62761` has a fix, under which the script passes: each such add travels with a prior, in its batch and in answers, and the overlay shows their sum. It has not run on real edges, and a review did not take it. Its bound is sound, but it gives no priors to a device's call, a write of over 64 keys, or an edge that has restarted, so the bug would stay.
