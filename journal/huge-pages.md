@@ -27,7 +27,7 @@ The time in `malloc` is mostly the first touch of cold memory, which another all
 
 ## The design
 
-Every 2 s, in a crowd of devices, a thread reads the process's mappings, asks `mincore` which ranges of 2 MB are seven eighths resident, and has `MADV_COLLAPSE` join those. About 76 of 98 MB are then huge. At worst that adds a seventh to them.
+Every 2 s, in a crowd of devices, a thread reads the process's mappings, sees in its page map which ranges of 2 MB are seven eighths resident, and has `MADV_COLLAPSE` join those. About 76 of 98 MB are then huge. At worst that adds a seventh to them.
 
 - `malloc_trim` breaks huge pages up, and each is then copied again. So it runs once before the first joining, and then every minute in place of every 10 s.
 - An edge without a crowd joins nothing, and a thousand quiet ones on a machine cost what they did.

@@ -11,8 +11,10 @@
 
 use std::{
     collections::BTreeSet,
-    fs, io,
+    fs::{self, File},
+    io,
     ops::Range,
+    os::unix::fs::FileExt,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -29,6 +31,8 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 const PAGE_BYTES: usize = 4096;
 const PAGES: usize = HUGE_PAGE_BYTES / PAGE_BYTES;
 const RESIDENT_PAGES_MIN: usize = PAGES / 8 * 7;
+const PAGEMAP: &str = "/proc/self/pagemap";
+const PAGE_IS_PRESENT: u64 = 1 << 63;
 
 /// Looks after the heap for as long as the process lives.
 pub(super) fn tend(ticks: Arc<Ticks>) -> io::Result<()> {
@@ -56,9 +60,13 @@ pub(super) fn tend(ticks: Arc<Ticks>) -> io::Result<()> {
 
 /// Takes and gives the starts of the ranges that have had their turn.
 fn join_dense_pages(joined: &BTreeSet<usize>) -> BTreeSet<usize> {
-    let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    let (Ok(maps), Ok(pagemap)) = (fs::read_to_string("/proc/self/maps"), File::open(PAGEMAP))
+    else {
+        return BTreeSet::new();
+    };
     let starts = maps.lines().filter_map(parse_heap).flat_map(huge_page_starts);
-    let dense = BTreeSet::from_iter(starts.filter(|&it| resident_pages(it) >= RESIDENT_PAGES_MIN));
+    let is_dense = |&start: &usize| resident_pages(&pagemap, start) >= RESIDENT_PAGES_MIN;
+    let dense = BTreeSet::from_iter(starts.filter(is_dense));
     // Each call interrupts every core, even if it finds nothing to do.
     for run in Vec::from_iter(&dense - joined).chunk_by(|a, b| a + HUGE_PAGE_BYTES == *b) {
         // A system that has no huge page to spare, or is older than Linux 6.1, only runs slower.
@@ -82,12 +90,11 @@ fn huge_page_starts(addresses: Range<usize>) -> impl Iterator<Item = usize> {
     whole.map(|page| page * HUGE_PAGE_BYTES)
 }
 
-/// Too few where pages are larger than [`PAGE_BYTES`], or the range has been unmapped.
-fn resident_pages(start: usize) -> usize {
-    let mut pages = [0_u8; PAGES];
-    // SAFETY: it writes a byte for each page, and no page is smaller than `PAGE_BYTES`.
-    unsafe { libc::mincore(start as _, HUGE_PAGE_BYTES, pages.as_mut_ptr()) };
-    pages.iter().filter(|&page| page & 1 == 1).count()
+/// 0 where pages are not of [`PAGE_BYTES`]. `mincore` would be simpler, but systemd's filter kills a service that calls it.
+fn resident_pages(pagemap: &File, start: usize) -> usize {
+    let mut entries = [[0; 8]; PAGES];
+    _ = pagemap.read_exact_at(entries.as_flattened_mut(), (start / PAGE_BYTES * 8) as u64);
+    entries.iter().filter(|&&entry| u64::from_ne_bytes(entry) & PAGE_IS_PRESENT != 0).count()
 }
 
 #[cfg(test)]
@@ -114,7 +121,8 @@ mod tests {
         let addresses = heap.as_ptr_range();
         let starts = Vec::from_iter(huge_page_starts(addresses.start.addr()..addresses.end.addr()));
         let joined = join_dense_pages(&BTreeSet::new());
-        assert!(joined.contains(&starts[0]) && resident_pages(starts[16]) == 0);
+        assert!(joined.contains(&starts[0]));
+        assert_eq!(resident_pages(&File::open(PAGEMAP).unwrap(), starts[16]), 0);
         assert!(black_box(&heap)[..used].iter().all(|&byte| byte == 7));
     }
 }
