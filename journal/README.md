@@ -27,7 +27,8 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [ledgers](ledgers.md), [gossip](gossip.md): between edges
 - [large-tables](large-tables.md), [bulk-writes](bulk-writes.md): the start, the import and Python's rows, at a million rows
 - [tree-of-totals](tree-of-totals.md), [waves](waves.md), [a-thousand-edges](a-thousand-edges.md), [doing-less-when-late](doing-less-when-late.md), [what-a-healing-costs](what-a-healing-costs.md), [slow-keepers](slow-keepers.md), [current-among-many](current-among-many.md), [stragglers](stragglers.md), [edge-memory](edge-memory.md): at 30, 300 and 1,000 edges
-- [watermarks](watermarks.md): one definition of "current", for pages and reports
+- [watermarks](watermarks.md), [slow-edges-and-safe-writes](slow-edges-and-safe-writes.md): one definition of "current", for pages and reports
+- [what-gossip-costs](what-gossip-costs.md): totals a page at a time, and links that rest
 - [tables-in-pages](tables-in-pages.md): catching up, backups and a cut-off edge, in bounded memory
 - [what-a-write-rests-on](what-a-write-rests-on.md), [counting-after-a-seal](counting-after-a-seal.md), [safe-or-in-doubt](safe-or-in-doubt.md): keeping what was confirmed
 - [safe-counts](safe-counts.md): which counts a phone is sent, and what a carrier may count in a partition

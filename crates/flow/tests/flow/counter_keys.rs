@@ -28,6 +28,28 @@ fn every_kind_of_key_stops_at_its_own_cap() {
 }
 
 #[test]
+fn all_counts_at_once_stop_each_key_at_its_own_cap() {
+    let [mut server] = Server::several(PINECREST);
+    server.contract(1, true);
+    let ids = [200, 70, 33, 31, 0];
+    ids.into_iter().zip(1..).for_each(|(id, cap)| _ = server.campaign(id, 1, 2 * cap));
+    let impressions = server.id("impressions");
+    for up in 1..=2 * ids.len() {
+        // One more key rises each time, and one page has no campaign.
+        let is_counted = |key: usize| ids.contains(&(key as i64)) || (100..100 + up).contains(&key);
+        let counts = Vec::from_iter((0..210).map(|key| u64::from(is_counted(key)) * up as u64));
+        server.replica.raise_all_counts(impressions, &counts);
+        server.replica.step();
+        let listed = Vec::from_iter(ids[up / 2..].iter().rev().copied());
+        assert_eq!(server.rows("ads").concat(), listed);
+        assert_eq!(server.replica.read(impressions).len(), (ids.len() + up) as u64);
+        if up > ids.len() {
+            assert_eq!(server.rows("impressions").len(), ids.len() + up);
+        }
+    }
+}
+
+#[test]
 fn a_tally_lists_the_keys_that_have_risen_and_not_their_neighbours() {
     let [mut server] = Server::several(PINECREST);
     server.contract(1, true);

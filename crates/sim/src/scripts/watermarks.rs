@@ -167,6 +167,26 @@ fn no_edge_is_current_without_a_safe_add_that_no_prompt_keeper_has() -> Result<(
     Ok(())
 }
 
+/// Only a stand-in can deliver the batch. Its question to one keeper would count as lost half a second later.
+#[test]
+fn a_carried_batch_does_not_wait_for_a_keeper_that_is_far_behind() -> Result<()> {
+    for behind in KEEPERS {
+        let mut world = settled(9)?;
+        let stamp = world.prepare_add(KEEPERS[0], 100)?;
+        let is_offer = |it: &Bytes| is_of_kind(it, "Offer");
+        let routes = world.seats().into_iter().map(|it| (it, behind));
+        for route in routes.chain(KEEPERS.map(|it| (A, it))) {
+            world.network.filters.insert(route, is_offer);
+        }
+        let request = Request::Commit(stamp.stamp, Durability::Saved);
+        world.call(A, request, Call::Operator(Job::Write(vec![stamp.claim])));
+        world.run_for(1300)?;
+        let unfolded = KEEPERS.map(|it| world.status(it).ledgers[0].unfolded_batches);
+        assert_eq!(unfolded.iter().sum::<usize>(), 2, "beside edge {behind}");
+    }
+    Ok(())
+}
+
 #[test]
 fn an_edge_that_is_late_with_a_layout_is_not_silent() -> Result<()> {
     let (mut world, gone) = (unhealed(6)?, EdgeId(4));

@@ -247,9 +247,10 @@ impl Edits {
         let mut coming = DotSet::join_all(self.unmerged.iter().map(|it| it.edit.seen()));
         let mut waiting = DotSet::default();
         for (&peer, source) in &mut self.sources {
-            let is_arriving = io.links.is_receiving(peer, Topic::Edits);
             let is_lost = |(_, lost_at): &mut (DotSet, Millis)| {
-                *lost_at <= io.now && !is_arriving && !io.links.is_queued(peer, *lost_at, io.now)
+                *lost_at <= io.now
+                    && !io.links.is_receiving(peer, Topic::Edits)
+                    && !io.links.is_queued(peer, *lost_at, io.now)
             };
             if let Some((asked, _)) = source.asked.take_if(is_lost) {
                 // Let another peer have a turn. If none has them, the digests will tell again.
