@@ -23,3 +23,32 @@ None of that helps a keeper that cannot read what comes. A pact already replaces
 The pact's own rules did not change: its model lets any keeper pledge or part at any time.
 
 **One rule did rest on the timer.** A keeper took a late third copy while both mates answered, since they then could not be in a pact. It now also needs their word that it is not far behind.
+
+Six simulated edges, 50 batches a second for 40 s, with windows scaled to match. Seconds from the end of the load until nothing is unfolded:
+
+| The third keeper | Sent every batch | Left out |
+|---|---|---|
+| reads 20 bytes a millisecond, under half of what comes | 113 | 42 at first, and under 30 today |
+| takes 1.2 s for each turn | 73 | 20 |
+| reads 40 bytes a millisecond, nearly enough | 5.4 | 14.6 |
+
+The last row is the price: a keeper that would just have made it now waits for the book. The window's fix alone took a keeper with such long turns from 49 to 41 s, after 20 s of load.
+A keeper that was cut off for 20 s is level 1.5 s after the healing. It is sent 915 bytes for each batch, against 891 in calm weather, and 1,000 batches caused 1,060 copies to stand-ins. With only one keeper on the other side it is 2.6 s, and with none 2.1 s.
+
+## Phones
+
+- A hung edge's kernel still completes TCP's handshake, which shows the round trip. So a first attempt waits 0.6 s plus that time for TLS, in place of 1 s. An edge therefore holds a connection for admission for 500 ms, in place of 750.
+- An edge that has just started held every sync until it had caught up, which takes 1.4 s under load. It now holds twelve, and tells the others to go elsewhere.
+- Its mates redialled it only when their backoff ended, or TCP's. They now dial when it has dialled them.
+
+## Wrong guesses
+
+- **That duplicates were dear to decode.** One costs about 10 µs. Cycling retries to a silent mate costs under 1% of a core. Both stay.
+- **That the pause before another stand-in could be a multiple of the last detour.** Seed 445 then stalled for 48 s. It doubles from 450 ms.
+- **That the batches alone swamped a very slow keeper.** At 8 bytes a millisecond it never caught up, with or without a pact, since the holder's pages of marks filled its link.
+
+## What is left
+
+- A pact's first fold is still one turn, however many batches wait.
+- A laggard counts the batches that it is not sent only when it has the book, and it is not current until then.
+- No test reaches the rule that a laggard takes no late third copy. It needs two wiped keepers beside a slow one.
