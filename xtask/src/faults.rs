@@ -26,6 +26,7 @@ pub const PROGRAMS: &[(&str, &str)] = &[
     ("openssl", "openssl"),
     ("/usr/sbin/nft", "nftables"),
     ("strace", "strace"),
+    ("systemd-analyze", "systemd"),
     ("/usr/sbin/nginx", "nginx"),
     ("promtool", "prometheus"),
     ("mcs", "mono-mcs"),
