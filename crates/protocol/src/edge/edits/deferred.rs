@@ -62,10 +62,12 @@ impl Deferred {
 
     /// Keeps the `edit` whose dots begin with `name`, until this edge has all of `lacking`.
     pub fn add(&mut self, name: Dot, lacking: DotSet, edit: Bytes, disk: &mut dyn Storage) {
-        if disk.get(&key(name)).is_none() {
-            self.note(name, &lacking);
-            disk.put(&key(name), &stored::encode(&DeferredStamp { name, lacking, edit }));
+        if disk.get(&key(name)).is_some() {
+            // Its client is about to be told that it is saved, so a damaged record must fail the commit.
+            return drop(load(name, disk));
         }
+        self.note(name, &lacking);
+        disk.put(&key(name), &stored::encode(&DeferredStamp { name, lacking, edit }));
     }
 
     fn note(&mut self, name: Dot, lacking: &DotSet) {
