@@ -152,9 +152,7 @@ fn no_edge_is_current_without_a_safe_add_that_no_prompt_keeper_has() -> Result<(
         let stamp = world.prepare_add(slow, 100)?;
         stragglers.iter().for_each(|&it| world.node(it).turn_ms = 320);
         world.run_for(8000)?;
-        for route in
-            world.seats().into_iter().flat_map(|from| unfed.iter().map(move |&to| (from, to)))
-        {
+        for route in world.seats().flat_map(|from| unfed.iter().map(move |&to| (from, to))) {
             world.network.filters.insert(route, has_batch);
         }
         while world.commit(writer, &stamp)? != Told::Safe {}
@@ -174,7 +172,7 @@ fn a_carried_batch_does_not_wait_for_a_keeper_that_is_far_behind() -> Result<()>
         let mut world = settled(9)?;
         let stamp = world.prepare_add(KEEPERS[0], 100)?;
         let is_offer = |it: &Bytes| is_of_kind(it, "Offer");
-        let routes = world.seats().into_iter().map(|it| (it, behind));
+        let routes = world.seats().map(|it| (it, behind));
         for route in routes.chain(KEEPERS.map(|it| (A, it))) {
             world.network.filters.insert(route, is_offer);
         }
