@@ -7,7 +7,7 @@
 //! Each chunk has a copy of its first key beside it, so a search visits only one chunk.
 //! Cost: logarithmic to find a key; a change also shifts one chunk, and rarely the list of them.
 
-use std::{borrow::Borrow, fmt};
+use std::{borrow::Borrow, cmp::Ordering, fmt, hint::black_box};
 
 use thin_vec::ThinVec;
 
@@ -80,11 +80,28 @@ impl<K, V> PackedMap<K, V> {
         let chunk = if earlier.is_empty() || last.first.borrow() <= key {
             earlier.len()
         } else {
-            earlier[1..].partition_point(|chunk| chunk.first.borrow() <= key)
+            let place = search(&earlier[1..], |chunk| chunk.first.borrow().cmp(key));
+            place.map_or_else(|after| after, |same| same + 1)
         };
-        let place = self.chunks[chunk].entries.binary_search_by(|it| it.0.borrow().cmp(key));
+        let place = search(&self.chunks[chunk].entries, |it| it.0.borrow().cmp(key));
         place.map(|place| (chunk, place)).map_err(|place| (chunk, place))
     }
+}
+
+/// As `binary_search_by`, which has no branches, and so waits for each miss of the cache before it begins the
+/// next. With branches the processor reads ahead on a guess. See `journal/timing-the-interfaces.md`.
+fn search<T>(items: &[T], compare: impl Fn(&T) -> Ordering) -> Result<usize, usize> {
+    let (mut start, mut end) = (0, items.len());
+    while start < end {
+        let middle = start.midpoint(end);
+        match compare(&items[middle]) {
+            // Or the compiler would take the branch out again.
+            Ordering::Less => start = black_box(middle + 1),
+            Ordering::Equal => return Ok(middle),
+            Ordering::Greater => end = middle,
+        }
+    }
+    Err(start)
 }
 
 impl<K: Ord + Clone, V> PackedMap<K, V> {
