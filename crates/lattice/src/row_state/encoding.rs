@@ -2,8 +2,6 @@
 //!
 //! So its edges, devices and exporters read every state, and its own are those that have no tail.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Birth, Cells, Name, Origin, Part, RowState};
@@ -76,7 +74,7 @@ impl<V: Clone + Ord + Serialize + DeserializeOwned> RowState<V> {
             let is_in_head = |id, value| cells.get(&id).is_some_and(|it| &it.1 == value);
             (name, part.origin, pack(name, own, |id, it| (!is_in_head(id, it)).then(|| it.clone())))
         };
-        let tail = match self.parts.first_key_value().filter(|_| self.parts.len() == 1) {
+        let tail = match self.parts.iter().next().filter(|_| self.parts.len() == 1) {
             Some((_, part)) if part.origin != Origin::Awaited => Tail::Row(part.origin),
             Some((&Name { birth: Some(birth), .. }, _)) => Tail::Update(birth),
             _ => Tail::Parts(self.parts.iter().map(packed).collect()),
@@ -117,7 +115,7 @@ impl<V: Clone + Ord + Serialize + DeserializeOwned> RowState<V> {
             (Name { birth: None, ..row }, Part { origin: Origin::Awaited, cells: updates }),
             (row, Part { origin: Origin::Old, cells }),
         ];
-        Self { parts: BTreeMap::from_iter(parts.into_iter().filter(|it| it.1.suits(it.0))) }
+        Self { parts: parts.into_iter().filter(|it| it.1.suits(it.0)).collect() }
     }
 }
 

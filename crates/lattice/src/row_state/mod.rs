@@ -24,19 +24,19 @@
 mod encoding;
 mod fate;
 mod lives;
-
-use std::collections::BTreeMap;
+mod vec_map;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::fate::Fate;
+use self::vec_map::VecMap;
 use crate::{Lattice, table::ColumnId};
 
 /// What is known of one key. A write is a small state too.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RowState<V> {
     /// As a rule there is one.
-    parts: BTreeMap<Name, Part<V>>,
+    parts: VecMap<Name, Part<V>>,
 }
 
 /// Names an insert, and ranks it.
@@ -65,7 +65,7 @@ struct Part<V> {
 }
 
 /// Each column's time and value.
-type Cells<V> = BTreeMap<ColumnId, (u64, V)>;
+type Cells<V> = VecMap<ColumnId, (u64, V)>;
 
 /// What is known of the insert that a part names. A later variant knows more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -163,14 +163,14 @@ impl<V: Clone + Ord> RowState<V> {
         V: 'a,
     {
         // An old update names only a life. It must meet its insert before a later life drops it.
-        let (mut by_life, mut updates) = (BTreeMap::<_, Self>::new(), Vec::new());
+        let (mut by_life, mut updates) = (VecMap::<_, Self>::new(), Vec::new());
         for other in others {
             match other.is_update() && other.parts.keys().all(|it| it.birth.is_some()) {
                 true => updates.push(other),
-                false => _ = by_life.entry(other.life()).or_default().merge(other),
+                false => _ = by_life.get_or_insert_with(other.life(), Self::default).merge(other),
             }
         }
-        for mut life in by_life.into_values() {
+        for (_, mut life) in by_life {
             life.tidy();
             self.merge(&life);
             self.tidy();
@@ -231,14 +231,15 @@ impl<V: Clone + Ord> RowState<V> {
     }
 
     /// Those of the row, or if only updates have come, those of the last.
-    fn cells(&self) -> BTreeMap<ColumnId, &(u64, V)> {
+    fn cells(&self) -> VecMap<ColumnId, &(u64, V)> {
         let name = self.shown().map(|it| it.0).or(self.parts.keys().next_back().copied());
-        let mut cells = BTreeMap::new();
+        let mut cells = VecMap::new();
         let Some(name) = name.filter(|it| !it.is_deleted()) else { return cells };
-        for (&other, part) in &self.parts {
+        for (&other, part) in self.parts.iter() {
             let applies = |time| other.birth == name.birth || other.lands_on(name, time);
             for (&column, cell) in part.cells.iter().filter(|(_, cell)| applies(cell.0)) {
-                cells.entry(column).and_modify(|it| *it = cell.max(*it)).or_insert(cell);
+                let latest = cells.get_or_insert_with(column, || cell);
+                *latest = cell.max(*latest);
             }
         }
         cells
@@ -262,14 +263,14 @@ impl<V: Clone + Ord> RowState<V> {
 impl<V: Clone + Ord> Lattice for RowState<V> {
     fn merge(&mut self, other: &Self) -> bool {
         let mut raised = Vec::new();
-        for (&name, Part { origin, cells }) in &other.parts {
+        for (&name, Part { origin, cells }) in other.parts.iter() {
             let empty = || Part { origin: Origin::Awaited, cells: Cells::new() };
-            let part = self.parts.entry(name).or_insert_with(empty);
+            let part = self.parts.get_or_insert_with(name, empty);
             if part.origin < *origin {
                 part.origin = *origin;
                 raised.push((name, None));
             }
-            for (&column, cell) in cells {
+            for (&column, cell) in cells.iter() {
                 if part.cells.get(&column) < Some(cell) {
                     part.cells.insert(column, cell.clone());
                     raised.push((name, Some(column)));
@@ -280,13 +281,13 @@ impl<V: Clone + Ord> Lattice for RowState<V> {
         raised.iter().any(|(name, column)| {
             self.parts
                 .get(name)
-                .is_some_and(|it| column.is_none_or(|id| it.cells.contains_key(&id)))
+                .is_some_and(|it| column.is_none_or(|id| it.cells.get(&id).is_some()))
         })
     }
 }
 
 impl<V> Default for RowState<V> {
     fn default() -> Self {
-        Self { parts: BTreeMap::new() }
+        Self { parts: VecMap::default() }
     }
 }
