@@ -14,6 +14,7 @@ use std::{
 };
 
 use driftwood_lattice::Level;
+use foldhash::HashMap;
 
 use self::sources::Derived;
 pub use self::sources::Shortfall;
@@ -74,7 +75,7 @@ pub struct Holder {
     /// For each held device table, the policies by which its rows were sent.
     policies: BTreeMap<RelationId, Vec<Policy>>,
     /// The join of its own writes to each key of a device table, until edges have sent them back.
-    own_rows: BTreeMap<(RelationId, Key), crate::rows::State>,
+    own_rows: HashMap<(RelationId, Key), crate::rows::State>,
     /// See [`Self::take_displaced_rows`].
     displaced_rows: Option<Vec<crate::RowWrite>>,
 }
@@ -114,7 +115,7 @@ impl Holder {
             shortfalls: BTreeMap::new(),
             plans: BTreeMap::new(),
             policies: BTreeMap::new(),
-            own_rows: BTreeMap::new(),
+            own_rows: HashMap::default(),
             displaced_rows: None,
         };
         app.relations().filter(|(_, it)| it.is_local()).for_each(|(id, _)| holder.hold(id));

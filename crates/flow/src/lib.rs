@@ -48,7 +48,7 @@ pub use tally_kind::{Combine, TallyKind, TallyOp, TallyOpError};
 pub use upgrade::{Change, Clash, ViewSignature};
 pub use value::{
     Blob, Date, Key, Numeric, ParseValueError, Physical, Precision, Real, Row, Timestamp, Type,
-    Uuid, Value,
+    Uuid, Value, abbreviate,
 };
 pub use view::{
     Content, Derivation, Edition, Likeness, Need, Signature, Support, ViewShape, ViewState,

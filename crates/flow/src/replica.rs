@@ -24,6 +24,7 @@ use crate::{
         visible,
     },
     read::{Census, Form, Sorted, Watches},
+    rows::versions::RowChange,
     slice::SlicedView,
     view::{
         cut::Cut,
@@ -152,7 +153,7 @@ impl Replica {
     /// One from the network or the disk must have passed [`Catalog::check`].
     pub fn merge(&mut self, delta: &Catalog) -> bool {
         self.derived.pass_on_rises();
-        Arc::make_mut(&mut self.catalog).merge_observed(delta, &mut self.derived)
+        Arc::make_mut(&mut self.catalog).merge_observed(delta, &mut [&mut self.derived])
     }
 
     /// Merges into this replica and into `twin`. Two that have merged everything together hold their
@@ -481,12 +482,33 @@ impl Derived {
     }
 }
 
-impl Observer for Derived {
+/// One replica, or twins.
+impl<const N: usize> Observer for [&mut Derived; N] {
     fn transition(&mut self, table: RelationId, transition: &Transition<Row>) {
+        let mut change = None;
+        self.iter_mut().for_each(|derived| derived.transition(table, transition, &mut change));
+    }
+
+    fn table_merged(&mut self, table: RelationId, died: &DotSet) {
+        self.iter_mut().for_each(|derived| derived.table_merged(table, died));
+    }
+}
+
+impl Derived {
+    /// A twin may have decoded the `change` of a device table's row already.
+    fn transition(
+        &mut self,
+        table: RelationId,
+        transition: &Transition<Row>,
+        change: &mut Option<RowChange>,
+    ) {
         let Some(relation) = self.app.get(table) else { return };
         let device_table = self.app.table_stored_as(table);
         match device_table {
-            Some(device_table) => self.version_changed(device_table, transition),
+            Some(device_table) => {
+                *change = change.take().or_else(|| RowChange::of(transition, relation));
+                change.iter().for_each(|it| self.row_changed(device_table, it));
+            }
             None => visible::push_changes(transition, relation, &mut self.table_changes),
         }
         if self.table_changes.is_full() {

@@ -1,5 +1,6 @@
 //! Values, rows and keys. All are totally ordered, and cheap to clone.
 
+mod abbreviation;
 mod date;
 mod logical;
 mod numeric;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::ThinArc;
 
 pub use self::{
+    abbreviation::abbreviate,
     date::Date,
     logical::{ParseValueError, Physical},
     numeric::{Numeric, Precision},

@@ -6,7 +6,7 @@ use driftwood_lattice::Lattice;
 
 use super::Holder;
 use crate::{
-    Derivation, Key, RelationId, Row, RowWrite,
+    Derivation, Key, RelationId, Row, RowWrite, Rows,
     graph::Batch,
     rows::{State, versions},
 };
@@ -14,8 +14,13 @@ use crate::{
 impl Holder {
     /// What edges have sent of one key of a device table.
     pub fn sent_row(&self, table: RelationId, key: &Key) -> State {
-        let feed = self.held.get(&table.feed()).and_then(|it| it.read(table.feed()));
+        let feed = self.feed_rows(table);
         versions::join(&Vec::from_iter(feed.iter().flat_map(|all| all.with_prefix(key))))
+    }
+
+    fn feed_rows(&self, table: RelationId) -> Option<Rows<'_>> {
+        let feed = table.feed();
+        self.held.get(&feed)?.read(feed)
     }
 
     /// The same, with the holder's own writes.
@@ -58,7 +63,7 @@ impl Holder {
     fn note_displaced(&mut self, table: RelationId, changes: &Batch<Row>, keys: &BTreeSet<Key>) {
         let removed = changes.iter().filter(|it| it.1 == crate::graph::Sign::Removed);
         let mut versions = Vec::from_iter(removed.map(|it| it.0.clone()));
-        if let Some(feed) = self.held.get(&table.feed()).and_then(|it| it.read(table.feed())) {
+        if let Some(feed) = self.feed_rows(table) {
             let contested = keys.iter().filter(|key| feed.with_prefix(key).nth(1).is_some());
             versions.extend(contested.flat_map(|key| feed.with_prefix(key)));
         }
@@ -82,7 +87,7 @@ impl Holder {
         if let Some(table) = self.app.table_fed_by(relation) {
             self.hold_as(table, &self.app.clone());
         } else if self.app[relation].is_device_table() {
-            let feed = self.held.get(&relation.feed()).and_then(|it| it.read(relation.feed()));
+            let feed = self.feed_rows(relation);
             let sent = feed.iter().flat_map(|all| all.iter()).map(|row| key_of_version(&row));
             let own = self.own_rows.keys().filter(|it| it.0 == relation).map(|it| it.1.clone());
             self.show_rows(relation, BTreeSet::from_iter(sent.chain(own)));

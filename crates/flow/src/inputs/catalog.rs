@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use driftwood_lattice::{
     Actor, Dot, DotRun, DotSet, Lattice,
-    table::{Cell, ColumnId, Record, Table, Transition},
+    table::{Abbreviation, Cell, ColumnId, Record, Table, Transition},
 };
 use serde::{Deserialize, Serialize};
 
 use super::edit::{EditError, check_key, check_update, table_named};
-use crate::{App, Key, Relation, RelationId, Row, Value};
+use crate::{App, Key, Relation, RelationId, Row, Value, abbreviate};
 
 /// The state of every table, or a delta of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,16 +190,6 @@ pub(crate) trait Observer {
 
 impl Observer for () {}
 
-impl<T: Observer> Observer for [&mut T; 2] {
-    fn transition(&mut self, table: RelationId, transition: &Transition<Row>) {
-        self.iter_mut().for_each(|observer| observer.transition(table, transition));
-    }
-
-    fn table_merged(&mut self, table: RelationId, died: &DotSet) {
-        self.iter_mut().for_each(|observer| observer.table_merged(table, died));
-    }
-}
-
 impl Lattice for Catalog {
     fn merge(&mut self, other: &Self) -> bool {
         self.merge_observed(other, &mut ())
@@ -241,6 +231,10 @@ impl Record for Row {
 
     fn key(values: &[Value]) -> Key {
         Key::new(values.iter().cloned())
+    }
+
+    fn abbreviate(key: &Key) -> Abbreviation {
+        abbreviate(key)
     }
 
     fn from_values(values: Vec<Value>) -> Self {

@@ -121,9 +121,15 @@ impl<'a> Rows<'a> {
 
     /// Those whose leading columns are `key`.
     pub fn with_prefix(&self, key: &[Value]) -> impl Iterator<Item = Row> + use<'a> {
-        let parts = self.parts(key);
-        let rows = self.combine(move |place, factor| factor.with_prefix(parts[place].clone()));
-        (key.len() <= self.layout.width()).then_some(rows).into_iter().flatten()
+        let rows: RowIter = match self.factors[..] {
+            _ if key.len() > self.layout.width() => Box::new(std::iter::empty()),
+            [only] => only.with_prefix(Row::new(key.iter().cloned())),
+            _ => {
+                let parts = self.parts(key);
+                Box::new(self.combine(move |place, it| it.with_prefix(parts[place].clone())))
+            }
+        };
+        rows
     }
 
     /// The same, with `None` for each deleted key of a device table, which costs as much to pass over as a row.

@@ -2,11 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use driftwood_lattice::table::Transition;
-
 use super::{Derived, Replica, all_publications};
 use crate::{
-    Key, RelationId, Row,
+    Key, RelationId,
     rows::versions::{Joined, RowChange},
 };
 
@@ -24,19 +22,18 @@ impl Replica {
 }
 
 impl Derived {
-    pub(super) fn version_changed(&mut self, table: RelationId, transition: &Transition<Row>) {
-        let Some(change) = RowChange::of(transition, &self.app[table]) else { return };
+    pub(super) fn row_changed(&mut self, table: RelationId, change: &RowChange) {
         let row = |it: &Joined| Some(it.derive(&self.app[table], &change.key)?.row);
         let [before, after] = [&change.before, &change.after].map(row);
         if !self.tallies.has_closed(table, &change.key) {
             self.table_changes.replace(before, after);
         }
         for publication in all_publications(&mut self.publications, &mut self.sliced) {
-            publication.row_changed(table, &change, &mut self.tallies);
+            publication.row_changed(table, change, &mut self.tallies);
         }
         match change.is_contested {
-            true => self.contested.insert((table, change.key)),
-            false => self.contested.remove(&(table, change.key)),
+            true => self.contested.insert((table, change.key.clone())),
+            false => self.contested.remove(&(table, change.key.clone())),
         };
     }
 }

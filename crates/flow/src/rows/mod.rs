@@ -23,7 +23,7 @@ pub use self::{
     generated::{Generated, Generator},
     write::RowWrite,
 };
-use crate::{App, Column, Concurrent, Definition, Relation, RelationId, Type, Value, app::digest};
+use crate::{App, Column, Concurrent, Definition, Relation, RelationId, Type, Value};
 
 /// What is known of one key of a device table.
 pub type State = RowState<Value>;
@@ -45,12 +45,19 @@ impl Relation {
 impl RelationId {
     /// The table in which the [`Catalog`](crate::Catalog) has the versions of this device table.
     pub fn versions(self) -> Self {
-        Self(digest(&(self, "versions")) as u32)
+        self.inner("versions")
     }
 
     /// The feed of the device table with this id, whether or not an application has it.
     pub fn feed(self) -> Self {
-        Self(digest(&(self, "feed")) as u32)
+        self.inner("feed")
+    }
+
+    /// It is asked for several times for each row, so it allocates nothing.
+    fn inner(self, name: &str) -> Self {
+        let mut buffer = [0; 16];
+        let bytes = postcard::to_slice(&(self, name), &mut buffer).expect("the name is short");
+        Self(xxhash_rust::xxh3::xxh3_64(bytes) as u32)
     }
 }
 

@@ -10,7 +10,10 @@ use driftwood_lattice::{
 };
 
 use super::{RowWrite, State, write::decode_state};
-use crate::{App, Catalog, Date, Derivation, Key, Relation, RelationId, Row, Support, Value};
+use crate::{
+    App, Catalog, Date, Derivation, Key, Relation, RelationId, Row, Support, Value, read_ahead,
+    view::ahead::touch_values,
+};
 
 /// The join of some versions, each of which ends with its state.
 pub(crate) fn join<'a>(versions: impl IntoIterator<Item = &'a Row>) -> State {
@@ -27,9 +30,9 @@ pub(crate) struct Joined {
 }
 
 impl Joined {
-    fn of(versions: &[(Dot, &Incarnation<Row>)]) -> Self {
-        let support = versions.iter().map(|&(presence, _)| presence).collect();
-        Self { state: join(versions.iter().map(|(_, it)| it.row())), support }
+    fn of<'a>(versions: impl Iterator<Item = (Dot, &'a Incarnation<Row>)> + Clone) -> Self {
+        let support = versions.clone().map(|(presence, _)| presence).collect();
+        Self { state: join(versions.map(|(_, it)| it.row())), support }
     }
 
     /// The row that it shows under one file's `table`, resting on all its versions.
@@ -44,14 +47,16 @@ pub(crate) fn starting_at<'a>(
     table: &'a Relation,
     first: Key,
 ) -> impl Iterator<Item = (&'a Key, Option<Derivation>)> {
-    let (mut entries, mut of_key) = (versions.entries_from(first).peekable(), Vec::new());
+    let entries = versions.entries_from(first);
+    let entries = read_ahead(entries, |(key, _, it)| key.len() ^ touch_values(it.row()));
+    let (mut entries, mut of_key) = (entries.peekable(), Vec::new());
     std::iter::from_fn(move || {
         let &(key, ..) = entries.peek()?;
         of_key.clear();
         while let Some((_, presence, version)) = entries.next_if(|next| next.0 == key) {
             of_key.push((presence, version));
         }
-        Some((key, Joined::of(&of_key).derive(table, key)))
+        Some((key, Joined::of(of_key.iter().copied()).derive(table, key)))
     })
 }
 
@@ -69,7 +74,7 @@ pub(crate) fn stored<'a>(
     let open = closed.and_then(|it| Date::from_days(it.days() + 1)).map(|it| Key::new([it.into()]));
     let first = open.filter(|it| *it > first).unwrap_or(first);
     let within = versions.starting_at(first).take_while(move |(key, _)| key.starts_with(&prefix));
-    within.map(|(_, version)| version.row().clone())
+    read_ahead(within.map(|(_, version)| version.row()), |row| touch_values(row)).cloned()
 }
 
 /// For each key of these [`stored`] versions, its row if it shows one.
@@ -98,12 +103,11 @@ pub(crate) struct RowChange {
 
 impl RowChange {
     pub fn of(transition: &Transition<Row>, table: &Relation) -> Option<Self> {
-        let &Transition { table: versions, presence, before, after } = transition;
+        let &Transition { presence, before, after, .. } = transition;
         let changed = before.or(after)?.row();
-        let rivals = Vec::from_iter(versions.rivals(presence, changed));
-        let with = |own: Option<_>| {
-            Joined::of(&[&rivals[..], own.map(|it| (presence, it)).as_slice()].concat())
-        };
+        let rivals = Vec::from_iter(transition.rivals());
+        let with =
+            |own: Option<_>| Joined::of(rivals.iter().copied().chain(own.map(|it| (presence, it))));
         Some(Self {
             key: Key::new(changed[..table.key_len].iter().cloned()),
             before: with(before),

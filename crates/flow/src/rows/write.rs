@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use driftwood_lattice::Lattice;
+use smallvec::SmallVec;
 
 use super::State;
 use crate::{
@@ -147,14 +148,16 @@ impl Relation {
 
     /// The row that a key of this device table shows in `state`. A column that it has never had shows its default.
     pub fn row_in(&self, key: &[Value], state: &State) -> Option<Row> {
+        let written = state.is_present().then(|| Vec::from_iter(state.values()))?;
         let columns = self.columns[self.key_len..].iter().zip(self.heading.columns());
-        let written = BTreeMap::from_iter(state.values());
-        let values = columns.map(|(column, id)| {
-            let value = written.get(id).copied().unwrap_or(&column.default);
+        let mut values = SmallVec::<[_; 16]>::from_iter(key);
+        for (column, id) in columns {
+            let place = written.binary_search_by_key(id, |it| it.0);
+            let value = place.map_or(&column.default, |place| written[place].1);
             // No honest writer leaves out a required column, and no reader expects a null in one.
-            value.type_of().map_or(column.nullable, |ty| ty == column.ty).then(|| value.clone())
-        });
-        let values: Option<Vec<_>> = state.is_present().then(|| values.collect())?;
-        Some(Row::concat(key, &values?))
+            let fits = value.type_of().map_or(column.nullable, |ty| ty == column.ty);
+            values.push(fits.then_some(value)?);
+        }
+        Some(Row::new(values.into_iter().cloned()))
     }
 }

@@ -26,11 +26,16 @@ pub fn read_ahead<T>(
 impl Derivation {
     /// Reads the support, the row, and the start of each value that lies elsewhere.
     pub fn touch_all(&self) -> usize {
-        let length = |value: &Value| match value {
-            Value::Text(text) => text.len(),
-            Value::Bytes(bytes) => bytes.len(),
-            _ => 0,
-        };
-        self.row.iter().fold(self.support.touch(), |all, value| all ^ length(value))
+        self.support.touch() ^ touch_values(&self.row)
     }
+}
+
+/// Reads a row, and the start of each value that lies elsewhere.
+pub(crate) fn touch_values(row: &[Value]) -> usize {
+    let length = |value: &Value| match value {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        _ => 0,
+    };
+    row.iter().fold(0, |all, value| all ^ length(value))
 }

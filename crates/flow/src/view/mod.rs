@@ -1,6 +1,6 @@
 //! Views: how they are kept for reading, and how they travel to replicas that lack their inputs.
 
-mod ahead;
+pub(crate) mod ahead;
 mod basis;
 mod bounds;
 mod closed_keys;

@@ -6,22 +6,25 @@
 //! Invariant: where keys are unique, the greatest row of each key is shown and no other.
 //! Cost: logarithmic for each change.
 
+use driftwood_lattice::table::Abbreviation;
+
 use crate::{
-    Row, Value,
+    Row, Value, abbreviate,
     graph::{Bag, Batch, Sign},
     read::Census,
 };
 
 /// What a view shows.
 pub(crate) struct Output {
-    /// Each behind a copy of its first value, which nearly always settles a comparison without a
-    /// visit to the row.
-    rows: Bag<(Value, Row)>,
+    rows: Bag<Entry>,
     /// How many leading columns identify a row, if versions of one row may meet here.
     key_len: Option<usize>,
     /// Of the rows shown.
     census: Census,
 }
+
+/// A row behind the abbreviation of its key, which nearly always settles a comparison without a visit to the row.
+type Entry = (Abbreviation, Row);
 
 impl Output {
     pub fn new(key_len: Option<usize>) -> Self {
@@ -36,10 +39,10 @@ impl Output {
     pub fn apply(&mut self, changes: &Batch<Row>, shown: &mut Batch<Row>) {
         for (row, sign) in changes.iter() {
             // Rivals lie together, and nearly always there is none.
-            let is_near =
-                |(first, _): &(Value, Row)| self.key_len == Some(0) || Some(first) == row.first();
+            let start = self.abbreviate(row);
+            let is_near = |(other, _): &Entry| *other == start;
             let look = |beside: [Option<&_>; 2]| beside.into_iter().flatten().any(is_near);
-            let Some(may_have_rival) = self.rows.apply_beside(entry(row.clone()), sign, look)
+            let Some(may_have_rival) = self.rows.apply_beside((start, row.clone()), sign, look)
             else {
                 continue;
             };
@@ -61,29 +64,33 @@ impl Output {
     pub fn rows_from(&self, start: &[Value]) -> impl Iterator<Item = Row> + use<'_> {
         let mut rows = self.all_from(start).peekable();
         std::iter::from_fn(move || {
-            let mut row = rows.next()?;
-            while let Some(rival) =
-                rows.next_if(|next| self.key_len.is_some_and(|n| next[..n] == row[..n]))
-            {
-                row = rival;
+            let mut entry = rows.next()?;
+            while let Some(rival) = rows.next_if(|next| self.are_rivals(next, entry)) {
+                entry = rival;
             }
-            Some(row.clone())
+            Some(entry.1.clone())
         })
     }
 
     fn greatest_rival(&self, row: &Row) -> Option<&Row> {
         let key = &row[..self.key_len?];
         self.all_from(key)
+            .map(|(_, other)| other)
             .take_while(|other| other.starts_with(key))
             .filter(|other| *other != row)
             .last()
     }
 
-    fn all_from(&self, start: &[Value]) -> impl Iterator<Item = &Row> + use<'_> {
-        self.rows.starting_at(&entry(Row::new(start.iter().cloned()))).map(|(_, row)| row)
+    fn are_rivals(&self, a: &Entry, b: &Entry) -> bool {
+        a.0 == b.0 && self.key_len.is_some_and(|len| a.1[..len] == b.1[..len])
     }
-}
 
-fn entry(row: Row) -> (Value, Row) {
-    (row.first().cloned().unwrap_or_default(), row)
+    fn all_from(&self, start: &[Value]) -> impl Iterator<Item = &Entry> + use<'_> {
+        let first = (self.abbreviate(start), Row::new(start.iter().cloned()));
+        self.rows.starting_at(&first)
+    }
+
+    fn abbreviate(&self, row: &[Value]) -> Abbreviation {
+        abbreviate(self.key_len.and_then(|len| row.get(..len)).unwrap_or(row))
+    }
 }

@@ -330,7 +330,8 @@ impl Publication {
         for id in tables {
             let table = catalog.table(id);
             for (presence, incarnation) in table.incarnations() {
-                let birth = Transition { table, presence, before: None, after: Some(incarnation) };
+                let (after, may_have_rivals) = (Some(incarnation), table.has_rivals());
+                let birth = Transition { table, presence, before: None, after, may_have_rivals };
                 self.transition(id, &birth, tallies);
             }
             self.table_merged(id, table.dead(), tallies);

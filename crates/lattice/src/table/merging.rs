@@ -17,14 +17,15 @@ pub struct Transition<'a, R: Record> {
     pub before: Option<&'a Incarnation<R>>,
     /// What it is, unless it has just died.
     pub after: Option<&'a Incarnation<R>>,
+    /// Otherwise its key has no other live incarnation.
+    pub may_have_rivals: bool,
 }
 
 impl<'a, R: Record> Transition<'a, R> {
     /// The other live incarnations of its key, in dot order.
     pub fn rivals(&self) -> impl Iterator<Item = (Dot, &'a Incarnation<R>)> + use<'a, R> {
         let (table, presence) = (self.table, self.presence);
-        let is_alone = self.after.is_some() && table.surplus == 0;
-        let changed = self.before.or(self.after).filter(|_| !is_alone);
+        let changed = self.before.or(self.after).filter(|_| self.may_have_rivals);
         changed.into_iter().flat_map(move |it| table.rivals(presence, it.row()))
     }
 }
@@ -79,9 +80,9 @@ impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
     /// Removes the rows and the waiting updates whose presence dots are in `run`, which is dead.
     fn remove_within(&mut self, run: DotRun) {
         while let Some((presence, incarnation)) = pop_within(&mut self.table.live, run) {
-            self.index(presence, &incarnation.row, false);
+            let has_rivals = self.index(presence, &incarnation.row, false);
             incarnation.dots(presence).for_each(|run| self.bury(run));
-            self.announce(presence, Some(&incarnation), None);
+            self.announce(presence, Some(&incarnation), None, has_rivals);
         }
         while let Some((_, cells)) = pop_within(&mut self.table.waiting, run) {
             cells.iter().for_each(|cell| self.bury(cell.stamp.dot.into()));
@@ -99,22 +100,25 @@ impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
                 incarnation.offer(presence, &cells).into_iter().for_each(|it| self.bury(it.into()));
             }
             incarnation.share_heading(&mut self.table.headings);
-            self.index(presence, &incarnation.row, true);
+            let has_rivals = self.index(presence, &incarnation.row, true);
             self.table.live.get_or_insert(presence, incarnation.clone());
-            self.announce(presence, None, Some(&incarnation));
+            self.announce(presence, None, Some(&incarnation), has_rivals);
         }
     }
 
-    /// Puts a row that has just come into the index of keys, or takes out one that has died.
-    fn index(&mut self, presence: Dot, row: &R, is_live: bool) {
+    /// Puts a row that has just come into the index of keys, or takes out one that has died. Says whether it has rivals.
+    fn index(&mut self, presence: Dot, row: &R, is_live: bool) -> bool {
         let key = self.table.key_of(row);
+        let (start, mut has_rivals) = (R::abbreviate(&key), false);
         let Table { by_key, surplus, .. } = self.table;
-        by_key.alter((key.clone(), presence), |_, beside| {
-            if beside.into_iter().flatten().any(|(other, _)| *other == key) {
-                *surplus = if is_live { *surplus + 1 } else { *surplus - 1 };
-            }
+        by_key.alter((start, key.clone(), presence), |_, beside| {
+            has_rivals = beside.into_iter().flatten().any(|it| it.0 == start && it.1 == key);
             is_live.then_some(())
         });
+        if has_rivals {
+            *surplus = if is_live { *surplus + 1 } else { *surplus - 1 };
+        }
+        has_rivals
     }
 
     /// Takes in updates of one incarnation, as one transition.
@@ -126,7 +130,7 @@ impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
             let losers = incarnation.offer(presence, cells);
             if incarnation.stamps.slice != before.stamps.slice {
                 let after = incarnation.clone();
-                self.announce(presence, Some(&before), Some(&after));
+                self.announce(presence, Some(&before), Some(&after), self.table.has_rivals());
             }
             losers
         } else if self.table.dead.contains(presence) {
@@ -187,9 +191,10 @@ impl<R: Record, F: FnMut(Transition<R>)> Merging<'_, R, F> {
         presence: Dot,
         before: Option<&Incarnation<R>>,
         after: Option<&Incarnation<R>>,
+        may_have_rivals: bool,
     ) {
         self.merged.changed = true;
-        (self.observe)(Transition { table: self.table, presence, before, after });
+        (self.observe)(Transition { table: self.table, presence, before, after, may_have_rivals });
     }
 }
 

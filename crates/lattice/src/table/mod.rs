@@ -58,7 +58,7 @@ pub struct Table<R: Record> {
     waiting: PackedMap<Dot, Vec<Cell<R::Value>>>,
     dead: DotSet,
     /// An index of `live`.
-    by_key: PackedMap<(R::Key, Dot), ()>,
+    by_key: PackedMap<(Abbreviation, R::Key, Dot), ()>,
     /// How many more entries that has than keys. Nearly always none, and then no row has rivals to search for.
     surplus: usize,
     /// Arrives with the first row.
@@ -80,6 +80,11 @@ pub trait Record: Clone + Debug + Eq {
     /// The key made of these values.
     fn key(values: &[Self::Value]) -> Self::Key;
 
+    /// A lesser key must never have a greater one. Searches are the faster the more keys it tells apart.
+    fn abbreviate(_key: &Self::Key) -> Abbreviation {
+        Abbreviation::default()
+    }
+
     /// The row of these values.
     fn from_values(values: Vec<Self::Value>) -> Self;
 
@@ -88,6 +93,9 @@ pub trait Record: Clone + Debug + Eq {
         false
     }
 }
+
+/// The start of a key, which is compared before the key is read.
+pub type Abbreviation = (u64, u64);
 
 const FIRST_DOT: Dot = Dot { actor: Actor(0), seq: 0 };
 
@@ -125,8 +133,8 @@ impl<R: Record> Table<R> {
         &self,
         key: R::Key,
     ) -> impl Iterator<Item = (&R::Key, Dot, &Incarnation<R>)> {
-        let entries = self.by_key.starting_at(&(key, FIRST_DOT));
-        entries.map(|((key, presence), ())| (key, *presence, self.indexed(*presence)))
+        let entries = self.by_key.starting_at(&(R::abbreviate(&key), key, FIRST_DOT));
+        entries.map(|((_, key, presence), ())| (key, *presence, self.indexed(*presence)))
     }
 
     /// The incarnation with this presence dot, if it is live.
@@ -151,6 +159,11 @@ impl<R: Record> Table<R> {
         others.map(|other| (other, self.indexed(other)))
     }
 
+    /// Whether some key has several live incarnations.
+    pub fn has_rivals(&self) -> bool {
+        self.surplus > 0
+    }
+
     /// The updates that wait, invisible, for their insert.
     pub fn waiting(&self) -> impl Iterator<Item = &Cell<R::Value>> {
         self.waiting_cells().map(|(_, cell)| cell)
@@ -173,8 +186,9 @@ impl<R: Record> Table<R> {
 
     /// The presence dots of the live incarnations of `key`, in order.
     pub fn presences(&self, key: R::Key) -> impl Iterator<Item = Dot> {
-        let from = self.by_key.starting_at(&(key.clone(), FIRST_DOT)).map(|(entry, ())| entry);
-        from.take_while(move |(other, _)| *other == key).map(|&(_, presence)| presence)
+        let first = (R::abbreviate(&key), key, FIRST_DOT);
+        let from = self.by_key.starting_at(&first).map(|(entry, ())| entry);
+        from.take_while(move |it| it.0 == first.0 && it.1 == first.1).map(|it| it.2)
     }
 
     fn indexed(&self, presence: Dot) -> &Incarnation<R> {

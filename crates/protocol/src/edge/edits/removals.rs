@@ -8,10 +8,11 @@
 //! Invariant: every row that is dead in the latest tables is listed under its key, or was removed by
 //! an edit in that key's `unlisted` or in the common one. Cost: bounded by the two constants.
 
-use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
+use std::collections::{VecDeque, hash_map::Entry};
 
 use driftwood_flow::{Catalog, Key, RelationId};
 use driftwood_lattice::{Dot, DotRun, DotSet, Lattice};
+use foldhash::HashMap;
 
 use super::{encoding::listed_removals, log::Origin};
 
@@ -22,7 +23,7 @@ const KEYS_MAX: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct Removals {
-    by_key: BTreeMap<(RelationId, Key), OfKey>,
+    by_key: HashMap<(RelationId, Key), OfKey>,
     /// The keys of `by_key`, oldest first.
     keys: VecDeque<(RelationId, Key)>,
     unlisted: Unlisted,
