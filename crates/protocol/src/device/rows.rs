@@ -264,6 +264,7 @@ impl Device {
     /// with an edge that reaches all others.
     pub(super) fn settle_rows(&mut self, disk: &mut dyn Storage, are_current: bool) {
         let Self { rows: OwnRows { unreflected, overruled, .. }, subscriptions, record, .. } = self;
+        let mut settled = BTreeSet::new();
         unreflected.retain(|place @ (table, key), writes| {
             if subscriptions.is_dormant(table.feed()) {
                 return true;
@@ -309,7 +310,7 @@ impl Device {
                     if write.state.is_present() && sent.is_present() && sent.birth() == birth {
                         OwnInsert { write: id, birth }.save(*table, key, disk);
                     }
-                    disk.delete(&write.disk_key(UNREFLECTED));
+                    settled.insert(write.disk_key(UNREFLECTED));
                 }
                 stays
             });
@@ -318,6 +319,8 @@ impl Device {
             }
             !writes.is_empty()
         });
+        // In the disk's order, since a device's page cache is small.
+        settled.iter().for_each(|key| disk.delete(key));
     }
 
     /// Keeps as overruled each insert of its own that a download has replaced with one that had not seen it.

@@ -2,7 +2,7 @@
 //!
 //! Cost: what the pieces bring is in memory until it is applied, beside 8 bytes for each member.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use driftwood_flow::{Value, ViewShape};
 use driftwood_lattice::{Dot, DotSet, Lattice};
@@ -16,8 +16,8 @@ use crate::download::{
 
 #[derive(Clone, Default)]
 pub(in crate::download::subscriptions) struct Draft {
-    /// The hashes of the members, as of the last round that has ended.
-    pub(super) hashes: BTreeSet<u64>,
+    /// The hashes of the members, in order, as of the last round that has ended.
+    pub(super) hashes: Vec<u64>,
     /// Those that the present round has brought.
     arrivals: Vec<u64>,
     /// The checksum of the edge's slice at the end of the last round.
@@ -30,9 +30,13 @@ pub(in crate::download::subscriptions) struct Draft {
 }
 
 impl Draft {
-    /// A draft that starts from the members with these hashes.
-    pub fn new(hashes: BTreeSet<u64>) -> Self {
+    /// A draft that starts from the members with these hashes, which are in order.
+    pub fn new(hashes: Vec<u64>) -> Self {
         Self { hashes, ..Self::default() }
+    }
+
+    pub(super) fn has(&self, hash: &u64) -> bool {
+        self.hashes.binary_search(hash).is_ok()
     }
 
     /// Adds what `piece` says. After an error, nothing has been added.
@@ -55,7 +59,9 @@ impl Draft {
         self.expected = listing.as_ref().map(|listing| listing.checksum);
         if let Some(listing) = listing {
             self.hashes.retain(|&hash| listing.keeps(hash));
-            self.hashes.extend(self.arrivals.drain(..));
+            self.hashes.append(&mut self.arrivals);
+            self.hashes.sort();
+            self.hashes.dedup();
             self.shadows = listing.shadows;
         }
         Ok(())
@@ -64,7 +70,7 @@ impl Draft {
     /// The names of the values that its members need, and that neither it nor `held` has. A row that
     /// a listing has dropped needs none.
     pub fn lacking(&self, held: &HeldSlice) -> Vec<Dot> {
-        let listed = self.records.iter().filter(|(hash, _)| self.hashes.contains(hash));
+        let listed = self.records.iter().filter(|(hash, _)| self.has(hash));
         let names = listed.flat_map(|(_, record)| record.names());
         names.filter(|&name| self.value(held, name).is_none()).collect()
     }

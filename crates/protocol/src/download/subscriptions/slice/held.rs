@@ -1,11 +1,13 @@
 //! The slice that a device shows. On disk, each member, large value and bound is a record of its own.
 //!
 //! So a sync writes only what has changed, and a row that leaves the slice leaves the disk in the
-//! same commit. Cost: a sync that removes a member passes over all the others, in memory.
+//! same commit. Cost: a sync passes over the hashes of all members, in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftwood_flow::{Derivation, Holder, Key, RelationId, Value, ViewShape, ViewState};
+use driftwood_flow::{
+    Derivation, Holder, Key, RelationId, Value, ViewShape, ViewState, abbreviate,
+};
 use driftwood_lattice::{Dot, DotSet, Lattice, Level};
 use serde::de::DeserializeOwned;
 
@@ -28,7 +30,8 @@ const BOUNDS: &[u8] = &[19];
 pub(in crate::download::subscriptions) struct HeldSlice {
     relation: RelationId,
     pub(super) members: BTreeMap<u64, Member>,
-    values: BTreeMap<Dot, Value>,
+    /// Each with the number of members that use it.
+    values: BTreeMap<Dot, (Value, u32)>,
 }
 
 /// The members of a draft that are not held yet, by hash.
@@ -46,10 +49,11 @@ impl HeldSlice {
         holder: &mut Holder,
         shape: &ViewShape,
     ) -> Result<(), DownloadError> {
-        self.values = BTreeMap::from_iter(self.read(disk, VALUES)?);
+        let values = self.read(disk, VALUES)?.into_iter();
+        self.values = values.map(|(name, value)| (name, (value, 0))).collect();
         for record in self.read::<Record>(disk, MEMBERS)? {
-            let member = record.resolve(shape, |name| self.values.get(&name));
-            self.members.insert(record.hash(), member.ok_or(DownloadError::Malformed)?);
+            let member = record.resolve(shape, |name| self.value(name));
+            self.admit(record.hash(), member.ok_or(DownloadError::Malformed)?);
         }
         let levels = Levels::from_iter(self.read(disk, BOUNDS)?);
         if !levels.keys().all(|(tally, key)| shape.fits_bound(*tally, key)) {
@@ -60,7 +64,15 @@ impl HeldSlice {
     }
 
     pub fn value(&self, name: Dot) -> Option<&Value> {
-        self.values.get(&name)
+        self.values.get(&name).map(|(value, _)| value)
+    }
+
+    /// Its values must be held, and it must not be.
+    fn admit(&mut self, hash: u64, member: Member) {
+        for name in member.names.iter() {
+            self.values.entry(name).and_modify(|(_, users)| *users += 1);
+        }
+        self.members.insert(hash, member);
     }
 
     pub fn has_values(&self) -> bool {
@@ -74,7 +86,8 @@ impl HeldSlice {
 
     /// Builds the rows that `draft` adds. It is the last step that can fail, and changes nothing.
     pub(super) fn arrivals(&self, draft: &Draft, shape: &ViewShape) -> Option<Arrivals> {
-        let new = draft.hashes.iter().filter(|hash| !self.members.contains_key(hash));
+        let mut is_new = is_absent_from(self.members.keys());
+        let new = draft.hashes.iter().filter(|hash| is_new(hash));
         let build = |&hash: &u64| {
             Some((hash, draft.records.get(&hash)?.resolve(shape, |name| draft.value(self, name))?))
         };
@@ -99,17 +112,18 @@ impl HeldSlice {
         levels.iter().for_each(|(place, level)| self.save_bound(disk, place, *level));
         let added = state_of(arrivals.iter().map(|(_, member)| member), levels);
 
-        for (hash, member) in arrivals {
-            let record = &draft.records[&hash];
-            disk.put(&self.key(MEMBERS, &hash.to_be_bytes()), &stored::encode(record));
-            for name in record.names() {
-                if !self.values.contains_key(&name) {
-                    let value = &draft.values[&name];
-                    disk.put(&self.value_key(name), &stored::encode(&(name, value)));
-                    self.values.insert(name, value.clone());
-                }
+        // Each part is written in the order of its keys, since a device's page cache is small.
+        for name in BTreeSet::from_iter(arrivals.iter().flat_map(|(_, it)| it.names.iter())) {
+            if !self.values.contains_key(&name) {
+                let value = &draft.values[&name];
+                disk.put(&self.value_key(name), &stored::encode(&(name, value)));
+                self.values.insert(name, (value.clone(), 0));
             }
-            self.members.insert(hash, member);
+        }
+        for (hash, member) in arrivals {
+            let record = stored::encode(&draft.records[&hash]);
+            disk.put(&self.key(MEMBERS, &hash.to_be_bytes()), &record);
+            self.admit(hash, member);
         }
         self.remove_all_but(disk, holder, &draft.hashes);
         holder.merge(self.relation, &added);
@@ -117,34 +131,36 @@ impl HeldSlice {
 
     /// Removes the other members, and the values that only they used. Their dots are not dead: the
     /// same member may come back.
-    fn remove_all_but(
-        &mut self,
-        disk: &mut dyn Storage,
-        holder: &mut Holder,
-        kept: &BTreeSet<u64>,
-    ) {
-        let gone = Vec::from_iter(self.members.extract_if(.., |hash, _| !kept.contains(hash)));
+    fn remove_all_but(&mut self, disk: &mut dyn Storage, holder: &mut Holder, kept: &[u64]) {
+        let mut is_gone = is_absent_from(kept.iter());
+        let gone = Vec::from_iter(self.members.extract_if(.., |hash, _| is_gone(hash)));
         if gone.is_empty() {
             return;
         }
         let mut rows = BTreeSet::from_iter(gone.iter().map(|(_, it)| it.row()));
-        let mut names = BTreeSet::from_iter(gone.iter().flat_map(|(_, it)| it.names.iter()));
-        for member in self.members.values() {
-            // Another membership still admits the row.
+        // Another membership may still admit a row. Of two members with one row, at least one has a membership.
+        let is_admitted = |member: &Member| member.membership.iter().next().is_some();
+        let were_admitted = gone.iter().any(|(_, it)| is_admitted(it));
+        for member in self.members.values().filter(|it| were_admitted || is_admitted(it)) {
             rows.remove(&member.row());
-            member.names.iter().for_each(|name| _ = names.remove(&name));
         }
         holder.remove(self.relation, rows);
         gone.iter().for_each(|(hash, _)| disk.delete(&self.key(MEMBERS, &hash.to_be_bytes())));
+        let mut names = Vec::from_iter(gone.iter().flat_map(|(_, it)| it.names.iter()));
+        names.sort_unstable();
         for name in names {
-            disk.delete(&self.value_key(name));
-            self.values.remove(&name);
+            let (_, users) = self.values.get_mut(&name).expect("a member's values are held");
+            *users -= 1;
+            if *users == 0 {
+                disk.delete(&self.value_key(name));
+                self.values.remove(&name);
+            }
         }
     }
 
     /// Gives `draft` all the large values, so that it can stand alone.
     pub(super) fn lend_values(&self, draft: &mut Draft) {
-        draft.values.extend(self.values.iter().map(|(&name, value)| (name, value.clone())));
+        draft.values.extend(self.values.iter().map(|(&name, (value, _))| (name, value.clone())));
     }
 
     pub fn erase(&mut self, disk: &mut dyn Storage) {
@@ -193,10 +209,24 @@ impl HeldSlice {
 }
 
 fn state_of<'a>(members: impl Iterator<Item = &'a Member>, levels: Levels) -> ViewState {
-    let mut carriers = Vec::<BTreeSet<Derivation>>::new();
+    let mut carriers = Vec::<Vec<_>>::new();
     for Member { carrier, derivation, .. } in members {
-        carriers.resize_with(carriers.len().max(carrier + 1), BTreeSet::new);
-        carriers[*carrier].insert(derivation.clone());
+        carriers.resize_with(carriers.len().max(carrier + 1), Vec::new);
+        carriers[*carrier].push((abbreviate(&derivation.row), derivation.clone()));
     }
+    let in_order = |mut all: Vec<(_, Derivation)>| {
+        all.sort_unstable();
+        all.into_iter().map(|(_, derivation)| derivation).collect()
+    };
+    let carriers = carriers.into_iter().map(in_order).collect();
     ViewState::from_parts(carriers, DotSet::new(), BTreeSet::new(), levels)
+}
+
+/// Tells whether each hash is absent from `hashes`, in one pass. Both must come in order.
+fn is_absent_from<'a>(hashes: impl Iterator<Item = &'a u64>) -> impl FnMut(&u64) -> bool {
+    let mut hashes = hashes.peekable();
+    move |hash| {
+        while hashes.next_if(|&it| it < hash).is_some() {}
+        hashes.peek() != Some(&hash)
+    }
 }

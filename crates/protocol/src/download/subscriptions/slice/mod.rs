@@ -6,7 +6,7 @@ mod held;
 mod member;
 mod removals;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use driftwood_flow::{App, Claims, Holder, Key, Memberships, RelationId, ViewShape};
 use driftwood_lattice::{Dot, DotSet, Level};
@@ -108,7 +108,7 @@ impl Slice {
     }
 
     fn first_draft(&self, replaces: bool) -> Draft {
-        Draft::new(BTreeSet::from_iter(self.held.members.keys().copied().filter(|_| !replaces)))
+        Draft::new(Vec::from_iter(self.held.members.keys().copied().filter(|_| !replaces)))
     }
 
     /// The dots of the members that it will hold once the download that ends with `last` is applied.

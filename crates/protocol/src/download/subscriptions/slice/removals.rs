@@ -41,7 +41,7 @@ impl Slice {
         let ended = shadows.iter().filter(|&&(_, winner)| edits.applied.contains(winner));
         let hidden_in_vain = DotSet::from_iter(ended.map(|&(loser, _)| loser));
         let is_removed = |hash: &u64, member: &Member| {
-            !draft.hashes.contains(hash)
+            !draft.has(hash)
                 && !member
                     .dots()
                     .any(|dot| edits.lacking.contains(dot) || hidden_in_vain.contains(dot))
