@@ -6,7 +6,7 @@ use driftwood::{Row, WriteId};
 
 use crate::{
     Listener, NamedValue, Options, PickledRows, Rows, SyncWatch, Value, Write, bell::Bell,
-    error::Result, sync::Syncer, values,
+    error::Result, pickle, sync::Syncer, values,
 };
 
 /// A replica in a folder. Any thread may use it.
@@ -84,6 +84,11 @@ impl Device {
         Ok(saved)
     }
 
+    /// The same, in the form that Python writes fastest.
+    pub fn pickled_write(&self, writes: &[u8]) -> Result<u64> {
+        self.write(&pickle::writes(writes)?)
+    }
+
     /// Puts a row in a table. Returns it, with the defaults of the columns that were left out.
     pub fn insert_row(&self, table: &str, columns: &[NamedValue]) -> Result<Rows> {
         let insert = driftwood::Operation::Insert(table.into(), values::columns(columns)?);
@@ -134,6 +139,12 @@ impl Device {
     pub fn query(&self, sql: &str, parameters: &[Value]) -> Result<Rows> {
         let answer = self.device.query(sql, &values::key(parameters)?)?;
         Ok(Rows::new(&answer.columns, answer.rows))
+    }
+
+    /// The same answer, in the form that Python reads fastest.
+    pub fn pickled_query(&self, sql: &str, parameters: &[Value]) -> Result<PickledRows> {
+        let answer = self.device.query(sql, &values::key(parameters)?)?;
+        Ok(PickledRows::new(answer.columns, &answer.rows))
     }
 
     /// A threshold read: the answer to a query once it has rows, or with none after the timeout. It fails

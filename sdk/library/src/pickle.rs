@@ -1,10 +1,10 @@
-//! Rows for Python, as a pickle. UniFFI's bindings take microseconds of Python to read each value,
-//! while a pickle is read in C.
+//! Rows for Python and writes from it, as pickles. UniFFI's bindings take microseconds of Python for each
+//! value, while a pickle is read and written in C.
 
 use driftwood::Row;
 use serde::{Serialize, Serializer};
 
-use crate::Value;
+use crate::{Value, Write, error::DriftwoodError};
 
 /// Some rows of a variable or view, for Python.
 #[derive(uniffi::Record)]
@@ -25,6 +25,12 @@ impl PickledRows {
         let samples = all.iter().map(|column| sample(column).unwrap_or(Value::Null)).collect();
         Self { columns, samples, pickle }
     }
+}
+
+/// Each record is a tuple of its fields, and each variant a tuple of its name and its value.
+pub(crate) fn writes(pickle: &[u8]) -> Result<Vec<Write>, DriftwoodError> {
+    let writes = serde_pickle::from_slice(pickle, Default::default());
+    writes.map_err(|cause| DriftwoodError::Invalid(cause.to_string()))
 }
 
 struct Column<'a> {

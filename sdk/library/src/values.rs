@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use driftwood::flow::{ParseValueError, Real};
 use driftwood::{Columns, Date, Key, Row, TallyOp, Timestamp, Undelivered, WriteId};
+use serde::Deserialize;
 
 use crate::error::{DriftwoodError, Result};
 
 /// What one column of one row holds.
-#[derive(uniffi::Enum)]
+#[derive(uniffi::Enum, Deserialize)]
 pub enum Value {
     /// No value.
     Null,
@@ -21,7 +22,7 @@ pub enum Value {
     /// `TEXT`.
     Text(String),
     /// `BYTEA`.
-    Bytes(Vec<u8>),
+    Bytes(#[serde(with = "serde_bytes")] Vec<u8>),
     /// `DATE`, as days since 1970-01-01.
     Date(i64),
     /// `TIMESTAMPTZ`, as microseconds since 1970 began in UTC.
@@ -29,7 +30,7 @@ pub enum Value {
     /// `NUMERIC`, in decimal.
     Numeric(String),
     /// `UUID`, as sixteen bytes in the order in which they are written.
-    Uuid(Vec<u8>),
+    Uuid(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// Some rows of a variable or view.
@@ -42,7 +43,7 @@ pub struct Rows {
 }
 
 /// One write to one row of a table, or to one key of a counter, set, flag, maximum or minimum.
-#[derive(uniffi::Record)]
+#[derive(uniffi::Record, Deserialize)]
 pub struct Write {
     /// What to do.
     pub operation: Operation,
@@ -59,7 +60,7 @@ pub struct Write {
 }
 
 /// What to put in one column of a row.
-#[derive(uniffi::Record)]
+#[derive(uniffi::Record, Deserialize)]
 pub struct NamedValue {
     /// The column's name.
     pub name: String,
@@ -68,7 +69,7 @@ pub struct NamedValue {
 }
 
 /// What a write does.
-#[derive(Clone, Copy, uniffi::Enum)]
+#[derive(Clone, Copy, uniffi::Enum, Deserialize)]
 #[repr(C)]
 pub enum Operation {
     /// Adds the number to a counter.

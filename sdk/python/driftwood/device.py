@@ -5,44 +5,47 @@ from datetime import date
 
 from . import driftwood_sdk as native
 from .events import Change, Changes, Outcomes, Stream, Sync
-from .values import Columns, from_pickled, from_rows, from_value, to_columns, to_key, to_value
+from .values import (
+    Columns, from_pickled, from_rows, from_value, parts_of, to_columns, to_integer, to_key, to_pickle, to_text,
+    to_value, to_variant,
+)
 
 
 class Write:
     """One of several writes for `Device.write`. A key is one value, or a tuple of them."""
 
     def __init__(self, operation, variable, key, number=1, columns: "Columns | None" = None):
-        self._native = native.Write(
-            operation=operation, variable=variable, key=to_key(key), number=number, columns=to_columns(columns or {})
-        )
+        named = [(to_text(name), to_variant(value)) for name, value in (columns or {}).items()]
+        # The fields of the library's `Write`, in order.
+        self._fields = operation, to_text(variable), list(map(to_variant, parts_of(key))), to_integer(number), named
 
     @classmethod
     def add(cls, variable, key, amount=1):
-        return cls(native.Operation.ADD, variable, key, amount)
+        return cls("Add", variable, key, amount)
 
     @classmethod
     def insert(cls, variable, key):
-        return cls(native.Operation.INSERT, variable, key)
+        return cls("Insert", variable, key)
 
     @classmethod
     def remove(cls, variable, key):
-        return cls(native.Operation.REMOVE, variable, key)
+        return cls("Remove", variable, key)
 
     @classmethod
     def offer(cls, variable, key, number):
-        return cls(native.Operation.OFFER, variable, key, number)
+        return cls("Offer", variable, key, number)
 
     @classmethod
     def insert_row(cls, table: str, columns: Columns) -> "Write":
-        return cls(native.Operation.INSERT_ROW, table, (), columns=columns)
+        return cls("InsertRow", table, (), columns=columns)
 
     @classmethod
     def update_row(cls, table: str, key: object, columns: Columns) -> "Write":
-        return cls(native.Operation.UPDATE_ROW, table, key, columns=columns)
+        return cls("UpdateRow", table, key, columns=columns)
 
     @classmethod
     def delete_row(cls, table: str, key: object) -> "Write":
-        return cls(native.Operation.DELETE_ROW, table, key)
+        return cls("DeleteRow", table, key)
 
 
 class Device:
@@ -91,7 +94,7 @@ class Device:
 
     def write(self, *writes):
         """Saves all in one commit, or none. Returns how many the device has ever saved."""
-        return self._native.write([write._native for write in writes])
+        return self._native.pickled_write(to_pickle([write._fields for write in writes]))
 
     def add(self, variable, key, amount=1):
         """Adds to a counter. Like every write, it is on disk when it returns."""
@@ -136,7 +139,7 @@ class Device:
 
     def query(self, sql: str, *parameters: object) -> list[tuple]:
         """Answers one SELECT from what the device holds. `$1` stands for the first parameter."""
-        return from_rows(self._native.query(sql, [to_value(it) for it in parameters]))
+        return from_pickled(self._native.pickled_query(sql, [to_value(it) for it in parameters]))
 
     def wait_for(self, sql: str, *parameters: object, timeout: float) -> list[tuple]:
         """The rows of a query once it has any, or none after `timeout`. It must then have some for good."""

@@ -1,6 +1,8 @@
 """Python's own values, to the library's and back."""
 
 import gc
+import io
+import operator
 import pickle
 from collections import namedtuple
 from collections.abc import Mapping
@@ -25,17 +27,30 @@ def _micros(time: datetime) -> int:
     return (time - _EPOCH) // _MICROSECOND
 
 
+def to_integer(number: int) -> int:
+    number = operator.index(number)
+    if not -(2**63) <= number < 2**63:
+        raise ValueError(f"{number} does not fit 64 bits")
+    return int(number)
+
+
+def to_text(text: str) -> str:
+    """Refuses half of a character, and makes a plain `str` of a subclass."""
+    return str.encode(text).decode()
+
+
+# Each with its variant of `Value`, and what makes its content: never a subclass, which a pickle would name.
 # A bool is an int too, and a datetime is a date, so each comes first.
 _TYPES = [
-    (bool, Value.BOOL),
-    (int, Value.INTEGER),
-    (float, Value.REAL),
-    (str, Value.TEXT),
-    (bytes, Value.BYTES),
-    (datetime, lambda time: Value.TIMESTAMP(_micros(time))),
-    (date, lambda day: Value.DATE((day - _EPOCH.date()).days)),
-    (Decimal, lambda number: Value.NUMERIC(str(number))),
-    (UUID, lambda uuid: Value.UUID(uuid.bytes)),
+    (bool, "Bool", bool),
+    (int, "Integer", to_integer),
+    (float, "Real", float),
+    (str, "Text", to_text),
+    (bytes, "Bytes", bytes),
+    (datetime, "Timestamp", _micros),
+    (date, "Date", lambda day: (day - _EPOCH.date()).days),
+    (Decimal, "Numeric", str),
+    (UUID, "Uuid", lambda uuid: uuid.bytes),
 ]
 
 _FROM_NATIVE = {
@@ -46,9 +61,13 @@ _FROM_NATIVE = {
 }
 
 
+def parts_of(key: object) -> tuple:
+    """A key is one value, or a tuple of them."""
+    return key if isinstance(key, tuple) else (key,)
+
+
 def to_key(key):
-    """One value, or a tuple of them."""
-    return [to_value(part) for part in (key if isinstance(key, tuple) else (key,))]
+    return [to_value(part) for part in parts_of(key)]
 
 
 def to_columns(columns: Columns) -> list[NamedValue]:
@@ -56,12 +75,26 @@ def to_columns(columns: Columns) -> list[NamedValue]:
 
 
 def to_value(value):
+    variant, *content = to_variant(value)
+    return getattr(Value, variant.upper())(*content)
+
+
+def to_variant(value: object) -> tuple:
+    """The name of its variant of `Value`, and the content if that has any."""
     if value is None:
-        return Value.NULL()
-    for own, native in _TYPES:
+        return ("Null",)
+    for own, variant, convert in _TYPES:
         if isinstance(value, own):
-            return native(value)
+            return variant, convert(value)
     raise TypeError(f"{value!r} is not a bool, int, float, str, bytes, date, datetime, Decimal or UUID")
+
+
+def to_pickle(plain: object) -> bytes:
+    pickler = pickle.Pickler(out := io.BytesIO(), protocol=4)
+    # Otherwise it numbers each tuple and text, in case that comes again, and the library must keep them all.
+    pickler.fast = True
+    pickler.dump(plain)
+    return out.getvalue()
 
 
 def from_value(value):
