@@ -76,7 +76,9 @@ fn write_sqlite(floor: &mut Connection, verb: Verb, ids: &[i64]) -> Result<()> {
     for &id in ids {
         let prepare = |sql| transaction.prepare_cached(sql);
         match verb {
-            Verb::Insert => prepare("INSERT INTO notes VALUES (?, ?, NULL)")?.execute((id, note(id))),
+            Verb::Insert => {
+                prepare("INSERT INTO notes VALUES (?, ?, NULL)")?.execute((id, note(id)))
+            }
             Verb::Update => prepare("UPDATE notes SET stars = 5 WHERE id = ?")?.execute([id]),
             Verb::Delete => prepare("DELETE FROM notes WHERE id = ?")?.execute([id]),
         }?;
