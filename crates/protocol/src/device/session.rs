@@ -491,7 +491,7 @@ impl Device {
                 Vec::from_iter((progress == Ok(Progress::Done)).then_some(request.relation));
             device.note_progress(disk, session, request.relation, progress)?;
             device.advance_reset(disk, &fetched)?;
-            device.is_over(disk, session, &reply)
+            device.is_over(disk, session, &reply, true)
         })
     }
 
@@ -586,7 +586,10 @@ impl Device {
         self.advance_reset(disk, &fetched)?;
         received?;
         self.note_file_heard(disk, exchange.request.version, reply);
-        self.is_over(disk, session, reply)
+        // To settle rows is to pass over all that are unreflected, so not every piece of a download does.
+        let has_only_staged =
+            reply.receipts.is_empty() && fetched.is_empty() && self.subscriptions.has_staged();
+        self.is_over(disk, session, reply, !has_only_staged)
     }
 
     /// Whether nothing is left to do after `reply`, and the packs that it named.
@@ -595,6 +598,7 @@ impl Device {
         disk: &mut dyn Storage,
         session: &mut Session,
         reply: &SyncReply,
+        may_settle_rows: bool,
     ) -> Result<bool, DeviceError> {
         let mark = std::mem::replace(&mut session.subscription_mark, self.record.subscription_mark);
         if mark != self.record.subscription_mark {
@@ -604,7 +608,7 @@ impl Device {
             }
         }
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
-        if session.deliveries.is_empty() {
+        if may_settle_rows && session.deliveries.is_empty() {
             self.settle_rows(disk, false);
         }
         if self.question(session).is_some() {
