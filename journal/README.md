@@ -26,6 +26,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [three-disks](three-disks.md): when a total may leave an edge
 - [ledgers](ledgers.md), [gossip](gossip.md): between edges
 - [large-tables](large-tables.md), [bulk-writes](bulk-writes.md): the start, the import and Python's rows, at a million rows
+- [timing-the-interfaces](timing-the-interfaces.md): rows that devices write, through each interface; searches, slices and Python's writes
 - [tree-of-totals](tree-of-totals.md), [waves](waves.md), [a-thousand-edges](a-thousand-edges.md), [doing-less-when-late](doing-less-when-late.md), [what-a-healing-costs](what-a-healing-costs.md), [slow-keepers](slow-keepers.md), [current-among-many](current-among-many.md), [stragglers](stragglers.md), [edge-memory](edge-memory.md): at 30, 300 and 1,000 edges
 - [watermarks](watermarks.md): one definition of "current", for pages and reports
 - [tables-in-pages](tables-in-pages.md): catching up, backups and a cut-off edge, in bounded memory
