@@ -491,7 +491,7 @@ impl Device {
                 Vec::from_iter((progress == Ok(Progress::Done)).then_some(request.relation));
             device.note_progress(disk, session, request.relation, progress)?;
             device.advance_reset(disk, &fetched)?;
-            device.is_over(disk, session, &reply, true)
+            device.is_over(disk, session, &reply)
         })
     }
 
@@ -586,10 +586,7 @@ impl Device {
         self.advance_reset(disk, &fetched)?;
         received?;
         self.note_file_heard(disk, exchange.request.version, reply);
-        // To settle rows is to pass over all that are unreflected, so not every piece of a download does.
-        let has_only_staged =
-            reply.receipts.is_empty() && fetched.is_empty() && self.subscriptions.has_staged();
-        self.is_over(disk, session, reply, !has_only_staged)
+        self.is_over(disk, session, reply)
     }
 
     /// Whether nothing is left to do after `reply`, and the packs that it named.
@@ -598,7 +595,6 @@ impl Device {
         disk: &mut dyn Storage,
         session: &mut Session,
         reply: &SyncReply,
-        may_settle_rows: bool,
     ) -> Result<bool, DeviceError> {
         let mark = std::mem::replace(&mut session.subscription_mark, self.record.subscription_mark);
         if mark != self.record.subscription_mark {
@@ -608,7 +604,7 @@ impl Device {
             }
         }
         session.downloads.retain(|&relation| self.subscriptions.holds(relation));
-        if may_settle_rows && session.deliveries.is_empty() {
+        if session.deliveries.is_empty() {
             self.settle_rows(disk, false);
         }
         if self.question(session).is_some() {

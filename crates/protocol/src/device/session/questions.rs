@@ -58,7 +58,7 @@ impl Device {
             self.note_progress(disk, session, relation, Ok(progress))?;
             self.advance_reset(disk, (progress == Progress::Done).then_some(relation).as_slice())?;
         }
-        self.is_over(disk, session, reply, true)
+        self.is_over(disk, session, reply)
     }
 
     /// Notes how a download stands, and follows it up if it is over.
