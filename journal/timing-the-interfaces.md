@@ -20,7 +20,7 @@ Earlier benchmarks had integer keys that rise. These have a team and a random te
 
 ## Results
 
-`main.py --rows 60000 --most 20000`, old and new with an old and a new build side by side, on one core each. CPU in seconds. Change 8 came later.
+`main.py --rows 60000 --most 20000`, old and new with an old and a new build side by side, on one core each. CPU in seconds.
 
 | | `33facc9d` | After | `cd8b256e`, as shipped | After, in a second run |
 |---|---|---|---|---|
@@ -51,7 +51,8 @@ A build took five to fifteen minutes, so each change has its share of a profile,
 | 5 | `PackedMap` searches with branches | Alone, in two million entries: 1,020 to 1,090 ns against 1,700 to 1,720, and 3,730 against 7,030 to 8,020 with keys behind pointers. In `driftwood-lab tables`, 12% of an edge became 8% |
 | 6 | A row's state is two arrays. The least `BTreeMap` of parts took over a kilobyte | With 7: 20,000 updates and deletes over HTTP took 5.1 s of the edges' CPU, against 6.2 |
 | 7 | An edge's two replicas decode a version once, and a scan reads 64 versions ahead | Merging went from 31% of a start to 22%. The reading ahead shows no gain beyond the noise |
-| 8 | A device settles its own rows when a download ends, and not after each piece of it | That pass grew with the square of the rows: 28% of the device's syncs of 20,000, and 42% at 70,000. Not timed afterwards |
+
+`driftwood-lab sim --digest` gives the same hash of all messages and writes before and after, for ten histories of the default kind.
 
 ## Wrong guesses
 
@@ -60,6 +61,7 @@ A build took five to fifteen minutes, so each change has its share of a profile,
 
 ## What stands in the way
 
+- **A device settles its own rows after each piece of a download,** so that pass grows with the square of a backlog: 28% of its syncs of 20,000 rows, and 42% at 70,000. `c008141f` settles them only after a receipt or at a download's end. It compiles, but was neither tested nor timed, so it was taken out again.
 - **A device's three fsyncs.** A write takes 1.4 to 1.9 ms, where SQLite takes 0.2 to 0.3, and 16 ms for 4 on a busy disk. The spare's sync is what shows a damaged last commit after a power cut. It could go only if a start compared the database with the outbox's copy. That would save 0.3 ms, and changes what a salvage believes, so we left it.
 - **Ordinary tables gained about 3%.** Their profiles are flat, and [the earlier causes](bulk-writes.md#what-stands-in-the-way) stand. The start derives each view and its feed before it serves. Caps pass through the joins of two replicas and a feed. A safe insert waits for three commits in turn, each with two fsyncs: at its edge, at a peer, and at its edge again.
 - **A row that devices write costs an edge about twice an ordinary one.** Each write replaces a version, which is a removal and an insert in two replicas, a feed and each view. Each read decodes it. A start also replays the log's overwritten versions.
