@@ -71,6 +71,7 @@ async fn serve(
         let check_peer = || links.directory.check(peer);
         return webhooks::exchange::answer(&mut stream, peer.seat, service, check_peer).await;
     }
+    links.calls.from(peer.seat).notify_waiters();
     let Err(error) = receive_between_rests(&mut stream, peer, links, inbox).await;
     if links.directory.check(peer).is_err()
         && let Some(word) = links.directory.last_word_for(peer)

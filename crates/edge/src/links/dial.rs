@@ -1,15 +1,24 @@
 //! The sending end of a link: a bounded queue, and a connection that is dialled on demand.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex, mpsc},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use driftwood_dial::Names;
 use driftwood_protocol::{EdgeId, MemberRecord};
+use futures_util::future::OptionFuture;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
     runtime::Handle,
-    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    time::{Instant, sleep, timeout},
+    sync::{
+        Notify,
+        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    },
+    time::{Instant, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
@@ -39,6 +48,7 @@ pub(crate) struct Outbox {
     runtime: Handle,
     queues: BTreeMap<EdgeId, (UnboundedSender<Queued>, Budget)>,
     budget: Budget,
+    breaks: (mpsc::Sender<EdgeId>, mpsc::Receiver<EdgeId>),
 }
 
 /// A message that has room in its queue.
@@ -48,6 +58,16 @@ struct Queued {
     header: Header,
     message: Bytes,
     _shares: (Share, Share),
+}
+
+/// Tells a dialler that is failing that its edge has just dialled this one, and so is back.
+#[derive(Default)]
+pub(crate) struct Calls(Mutex<BTreeMap<EdgeId, Arc<Notify>>>);
+
+impl Calls {
+    pub(super) fn from(&self, edge: EdgeId) -> Arc<Notify> {
+        self.0.lock().expect("nothing panics under this lock").entry(edge).or_default().clone()
+    }
 }
 
 /// A connection whose greetings are over.
@@ -62,11 +82,19 @@ struct Dialler {
     links: Arc<Links>,
     to: EdgeId,
     queue: UnboundedReceiver<Queued>,
+    breaks: mpsc::Sender<EdgeId>,
 }
 
 impl Outbox {
     pub fn new(links: Arc<Links>, runtime: Handle) -> Self {
-        Self { links, runtime, queues: BTreeMap::new(), budget: Budget::new(ALL_QUEUES_BYTES) }
+        let (budget, breaks) = (Budget::new(ALL_QUEUES_BYTES), mpsc::channel());
+        Self { links, runtime, queues: BTreeMap::new(), budget, breaks }
+    }
+
+    /// The edges whose connections have failed since the last call. That wakes nobody: a core that
+    /// waits for an answer has a timer running.
+    pub fn broken_links(&self) -> impl Iterator<Item = EdgeId> {
+        self.breaks.1.try_iter()
     }
 
     pub fn directory(&self) -> &Directory {
@@ -91,7 +119,8 @@ impl Outbox {
         let header = Header { length, label };
         let (sender, budget) = self.queues.entry(to).or_insert_with(|| {
             let (sender, queue) = unbounded_channel();
-            self.runtime.spawn(Dialler { links: self.links.clone(), to, queue }.run());
+            let (links, breaks) = (self.links.clone(), self.breaks.0.clone());
+            self.runtime.spawn(Dialler { links, to, queue, breaks }.run());
             (sender, Budget::new(QUEUE_BYTES))
         });
         // A message that is longer than a queue goes alone.
@@ -109,11 +138,16 @@ impl Letter {
 
 impl Dialler {
     async fn run(mut self) {
-        let mut backoff = BACKOFF_FIRST;
+        let (mut backoff, mut has_failed) = (BACKOFF_FIRST, false);
+        let call = self.links.calls.from(self.to);
         while let Some(first) = self.queue.recv().await {
             let began = Instant::now();
             // Boxed, so that the task of an idle link is small.
-            let Err(error) = Box::pin(self.connect_and_send(first)).await else { continue };
+            let sent = self.connect_and_send(first, has_failed.then_some(&*call));
+            let outcome = Box::pin(sent).await;
+            has_failed = outcome.is_err();
+            let Err(error) = outcome else { continue };
+            _ = self.breaks.send(self.to);
             if began.elapsed() > PATIENCE + HEARTBEAT {
                 backoff = BACKOFF_FIRST;
             }
@@ -124,16 +158,24 @@ impl Dialler {
             while self.queue.try_recv().is_ok() {
                 self.links.metrics.dropped_messages.inc();
             }
-            sleep(backoff).await;
+            _ = timeout(backoff, call.notified()).await;
             backoff = BACKOFF_MAX.min(2 * backoff);
         }
     }
 
-    /// Ends well only when the link has gone idle.
-    async fn connect_and_send(&mut self, mut first: Queued) -> io::Result<()> {
+    /// Ends well only when the link has gone idle. A `call` begins the handshakes again, once: TCP may be
+    /// seconds from its next try.
+    async fn connect_and_send(
+        &mut self,
+        mut first: Queued,
+        call: Option<&Notify>,
+    ) -> io::Result<()> {
         let (links, to) = (self.links.clone(), self.to);
         let member = links.directory.find(to).ok_or(io::ErrorKind::NotFound)?;
-        let stream = self.connect(&member).await;
+        let stream = tokio::select! {
+            stream = self.connect(&member) => stream,
+            Some(()) = OptionFuture::from(call.map(Notify::notified)) => self.connect(&member).await,
+        };
         let Connection { mut stream, peer, may_rest } =
             stream.inspect_err(|_| Names::shared().note_failure(&member.peer))?;
         tracing::debug!(edge = self.to.0, "linked");
