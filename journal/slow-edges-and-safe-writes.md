@@ -24,7 +24,7 @@ A safe write is on two disks. So whoever is excused, the other holder must owe i
 
 Beside that:
 
-- A carried batch that has been owed for 550 ms goes to another keeper too, ahead of every queue, and then to the third. A backlog of more than 32 for one ledger does not.
+- A carried batch that has been owed for 550 ms is named to another keeper too, ahead of every queue, and then to the third. One that answers that it lacks the batch is sent it. A backlog of more than 32 for one ledger is left alone.
 - A watcher stays with its present contact until an edge that has restarted says that it is current.
 - A restarted keeper names the batches on its disk in its first hellos, so that its mates need not wait to be asked about each.
 
@@ -46,6 +46,10 @@ Beside that:
 - That each answer "I alone have it" may date the debt afresh. It then never grew old.
 - That the same held for a keeper which says that it is stranded.
 - That the word may follow the offer in a message of its own. The simulator delivered it first.
+
+**That extra copies would be few.** The first design sent an overdue batch whole to both other keepers, and had a straggler call each batch stranded that it knew no mate to have. On 300 real edges, of which 61 were stragglers,
+a healthy edge then sent 26 batches a second to further keepers, and went around a keeper 45 times, beside 11 roamers. Together with a change to stand-ins, links carried 5.9 MB/s of batches in place of 3.0, and no edge was current.
+Now only names go out of turn. **That has not been run on real machines.** In that run several ledgers had three stragglers for keepers, so no rule here would have made it current.
 
 Dating every debt of a straggler by the hello's arrival made an old one seem 1.5 s newer, the length of its turn. So only a debt of under 450 ms is dated so.
 

@@ -61,7 +61,7 @@ pub(in crate::edge) struct Holding {
     pub(in crate::edge::ledger) is_destroyed: bool,
     /// From a keeper whose book is still empty. It holds batches, but no total counts them yet.
     pub(in crate::edge::ledger) is_unpublished: bool,
-    /// From a keeper that can pass the batch on to no mate, or may take long to.
+    /// From a keeper that can pass the batch on to no mate.
     pub(in crate::edge::ledger) is_stranded: bool,
     /// From a keeper that knows of no mate which has the batch, and that its mates would not wait for if it stalled.
     pub(in crate::edge::ledger) is_sole: bool,

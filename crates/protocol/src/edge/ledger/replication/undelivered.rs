@@ -21,7 +21,7 @@ use crate::{
     edge::{
         Io,
         lag::DELAY_MAX_MS,
-        ledger::{Holding, Ledgers, Offered, PendingLog, RetryKind},
+        ledger::{Holding, Ledgers, Offered, RetryKind},
         links::Links,
         tuning::{AGE_MAX_MS, REQUEST_MS, ROUND_MS},
     },
@@ -29,9 +29,9 @@ use crate::{
 
 /// Up to so many are looked at in each turn.
 const FEW: usize = 64;
-/// A batch that has been owed for so long is sent to another keeper too. Both others are tried before it is late.
+/// A batch that has been owed for so long is named to another keeper too. Both others are tried before it is late.
 const PRESS_MS: Millis = 550;
-/// More of one ledger are a backlog, which is late anyway, and must not be sent three times.
+/// More of one ledger are a backlog, which is late anyway, and must not be asked about three times.
 const PRESSED_MAX: usize = 32;
 
 #[derive(Default)]
@@ -42,7 +42,7 @@ pub(in crate::edge::ledger) struct Undelivered {
     /// Since when some have been owed that were late, and until when their totals may be on the way.
     late: Option<(Millis, Millis)>,
     reviewed_at: Millis,
-    /// Those that this turn is to send to another keeper.
+    /// Those that this turn is to name to another keeper.
     overdue: Vec<BatchId>,
 }
 
@@ -52,9 +52,9 @@ struct Carried {
     ties_a_count: Option<bool>,
     /// A keeper has it, and has said that no other may.
     is_sole: bool,
-    /// That one has also said that it is slow, or reaches no other.
+    /// That one has also said that it reaches no other.
     is_stranded: bool,
-    /// The keepers that it has been sent to out of turn.
+    /// The keepers that it has been named to out of turn.
     pressed: SmallVec<[EdgeId; 2]>,
 }
 
@@ -148,7 +148,8 @@ impl Ledgers {
             || !carried.is_stranded && holders.any(|it| !links.is_straggler(it))
     }
 
-    /// Sends each overdue batch to a keeper that has not been asked, ahead of whatever waits for that one.
+    /// Names each overdue batch to a keeper that has not been asked, ahead of whatever waits for that one. It is
+    /// sent only if that answers that it lacks it, so slow keepers draw no copies.
     pub(super) fn press_undelivered(&mut self, io: &mut Io) {
         for id in std::mem::take(&mut self.undelivered.overdue) {
             let asked = self.pending.get(id).and_then(|held| held.asking);
@@ -160,12 +161,10 @@ impl Ledgers {
             let is_untried =
                 |it: &EdgeId| lacking.contains(it) && Some(*it) != asked && !pressed.contains(it);
             let mut untried = keepers.into_iter().filter(is_untried);
-            if let Some(keeper) = untried.find(|&it| !io.links.is_clogged(it, io.now))
-                && let Some(batch) = PendingLog::load(id, io.disk)
-            {
-                io.note("batches_sent_to_another_keeper");
+            if let Some(keeper) = untried.find(|&it| !io.links.is_clogged(it, io.now)) {
+                io.note("batches_named_to_another_keeper");
                 pressed.push(keeper);
-                self.offers.entry(keeper).or_default().push(Offered::Batch(batch));
+                self.offers.entry(keeper).or_default().push(Offered::Id(id));
             }
         }
     }
@@ -200,20 +199,19 @@ impl Ledgers {
         !mates.is_empty() && self.holds(id) && keepers_with(id, &self.layout, links) == 0
     }
 
-    /// Whether this keeper cannot pass a batch on to any mate, or is so slow that they do not wait for it.
+    /// Whether this keeper cannot pass a batch on to any mate.
     pub(super) fn is_stranded(&self, id: BatchId, io: &Io) -> bool {
         let is_in_reach = |&mate: &EdgeId| io.links.has_just_acknowledged(mate, io.now);
-        self.is_unshared(id, io.links)
-            && (io.links.straggling.is_on() || !self.mates_for(id).iter().any(is_in_reach))
+        self.is_unshared(id, io.links) && !self.mates_for(id).iter().any(is_in_reach)
     }
 
-    /// Whether no other keeper may have a batch, and one would excuse this keeper if it stalled now.
+    /// Whether no other keeper may have a batch, and one excuses this keeper, or would if it stalled now.
     pub(super) fn is_sole(&self, id: BatchId, io: &Io) -> bool {
-        self.is_unshared(id, io.links)
-            && self
-                .mates_for(id)
-                .iter()
-                .any(|&it| io.links.is_alive(it, io.now) && !io.links.is_straggler(it))
+        let would_excuse = |&mate: &EdgeId| {
+            io.links.is_alive(mate, io.now)
+                && (io.links.straggling.is_on() || !io.links.is_straggler(mate))
+        };
+        self.is_unshared(id, io.links) && self.mates_for(id).iter().any(would_excuse)
     }
 
     /// What follows an offer to a stand-in, if no mate has the batch. The stand-in must owe that before it is safe.
@@ -221,8 +219,7 @@ impl Ledgers {
         let &Offered::Batch(Batch { id, .. }) = offer else { return None };
         let is_told =
             !self.is_keeper(to, id.ledger) && io.links.has_feature(to, Feature::SoleCopies);
-        let is_slow = || io.links.straggling.is_on() && self.is_unshared(id, io.links);
-        (is_told && (self.is_sole(id, io) || is_slow())).then_some(Offered::Sole(id))
+        (is_told && self.is_sole(id, io)).then_some(Offered::Sole(id))
     }
 
     /// A keeper has said that it [alone](Self::is_sole) has a carried batch, which is then still owed to the others.
