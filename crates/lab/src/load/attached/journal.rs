@@ -36,7 +36,9 @@ pub struct Journal {
     /// When the load starts.
     start: Instant,
     tail: Mutex<Tail>,
-    /// How many entries this process has appended.
+    /// Entries that go to the file with the next.
+    unwritten: Mutex<Vec<u8>>,
+    /// How many writes this process has made.
     appended: AtomicU64,
     /// How many of those are on the disk. It is locked while the file is synced.
     synced: tokio::sync::Mutex<u64>,
@@ -88,8 +90,8 @@ impl Journal {
             event.list().into_iter().flat_map(Changes::iter).for_each(|(id, to)| list.set(id, to));
         }
         let tail = Mutex::new(Tail { at_ms: last_ms, list });
-        let (appended, synced) = Default::default();
-        let journal = Self { file: Arc::new(file), start, tail, appended, synced };
+        let (unwritten, appended, synced) = Default::default();
+        let journal = Self { file: Arc::new(file), start, tail, unwritten, appended, synced };
         entries[written..].iter().for_each(|entry| journal.append(entry));
         match recorded_ms {
             Some(_) => journal.note(Event::Resumed),
@@ -133,7 +135,7 @@ impl Journal {
 
     /// Records that a batch will leave its phone, and no sooner than `due_at`.
     pub fn announce(&self, sync: u32, due_at: Instant, outbox: Option<Vec<u8>>) {
-        self.append(&Entry::Announced { sync, due_ms: ms_between(self.start, due_at), outbox });
+        self.defer(&Entry::Announced { sync, due_ms: ms_between(self.start, due_at), outbox });
     }
 
     /// Records an event that shows a list.
@@ -144,17 +146,33 @@ impl Journal {
         self.append_event(&mut tail, event(changes));
     }
 
-    /// Records something that has no time. Panics if it cannot: a run is worthless without.
-    pub fn append(&self, entry: &Entry) {
+    /// Records something that has no time, with the next event or [`Self::sync`].
+    pub fn defer(&self, entry: &Entry) {
         let body = postcard::to_stdvec(entry).expect("an entry is only numbers and text");
         let (length, check) = ((body.len() as u32).to_le_bytes(), xxh3_64(&body).to_le_bytes());
-        let written = (&*self.file).write_all(&[&length[..], &check, &body].concat());
-        written.expect("the journal's disk has room");
-        self.appended.fetch_add(1, SeqCst);
+        self.unwritten.lock().extend([&length[..], &check, &body].concat());
+    }
+
+    fn append(&self, entry: &Entry) {
+        self.defer(entry);
+        self.write();
+    }
+
+    /// Panics if it cannot: a run is worthless without its journal.
+    fn write(&self) {
+        let unwritten = &mut *self.unwritten.lock();
+        if !unwritten.is_empty() {
+            (&*self.file).write_all(unwritten).expect("the journal's disk has room");
+            unwritten.clear();
+            self.appended.fetch_add(1, SeqCst);
+        }
     }
 
     /// Returns once all that has been recorded is on the disk. All who wait together share one sync.
     pub async fn sync(&self) -> anyhow::Result<()> {
+        // The others of a group come first.
+        tokio::task::yield_now().await;
+        self.write();
         let wanted = self.appended.load(SeqCst);
         let mut synced = self.synced.lock().await;
         if *synced < wanted {
@@ -257,6 +275,7 @@ mod tests {
         for (sync, due_s) in [(1, 2.0), (2, 1.0), (3, 3600.0)] {
             journal.announce(sync, journal.at(due_s), None);
         }
+        journal.write();
         drop(journal);
         let sent = |entry| match entry {
             Entry::Event { at_ms, event: Event::Sent { sync } } => Some((sync, at_ms)),

@@ -217,16 +217,15 @@ impl Player {
             answered,
         };
         let tries = tries.into_iter().map(ago).collect();
-        let is_current = timing.is_current;
+        let (cohort, is_current) = (run.plan.cohort_of(sync.phone), timing.is_current);
+        let bytes = [link.meter.down.load(Relaxed), link.meter.up.load(Relaxed)];
+        self.journal.defer(&Entry::Spent { cohort, bytes, timing });
         self.journal.note_list(&list, |list| Event::Finished {
             sync: index,
             tries,
             list,
             is_current,
         });
-        let bytes = [link.meter.down.load(Relaxed), link.meter.up.load(Relaxed)];
-        let cohort = run.plan.cohort_of(sync.phone);
-        self.journal.append(&Entry::Spent { cohort, bytes, timing });
         Ok(())
     }
 

@@ -5,8 +5,9 @@
 
 use std::{cell::LazyCell, sync::Arc};
 
+use bytes::Bytes;
 use driftwood_protocol::{
-    Coverage, LedgerId, SyncReply, SyncRequest, Unreflected,
+    Coverage, LedgerId, Mark, SyncReply, SyncRequest, Unreflected,
     download::{Cursor, DownloadError, DownloadState, Fetch, Next, Piece, Request},
 };
 use hyper::Uri;
@@ -16,7 +17,7 @@ use super::{
     bits::digest,
     holding::{Holding, Spares},
     merging::{Parts, Reader, Received},
-    outbox::{Delivery, Outbox},
+    outbox::{Delivery, Outbox, fitting},
     packing::impression,
     slice::{SavedSlice, SliceDownload},
     token,
@@ -64,6 +65,10 @@ pub struct SavedView {
 struct OpenSync {
     sync: PlannedSync,
     batch: Vec<CampaignId>,
+    /// The batch as one upload, if it fits, and the first attempt's token. They are made with the batch,
+    /// since phones that begin together then find the code and the tables in the cache.
+    encoded: Option<(Bytes, Mark)>,
+    token: Option<String>,
     /// `None` if the sync asks for no list.
     download: Option<Download>,
     /// A reply has been cut short, so it asks for smaller pieces.
@@ -116,6 +121,7 @@ impl Light {
     pub fn begin(
         &mut self,
         run: &Run,
+        id: PhoneId,
         sync: &PlannedSync,
         mut batch: Vec<CampaignId>,
         errand: Errand,
@@ -128,7 +134,11 @@ impl Light {
         self.disk.outbox.record(sync, batch.len());
         self.backup = errand.back_up.then(|| Box::new(self.disk.clone()));
         let download = errand.fetch.then(|| Download::of_disk(run, sync.phone, &self.disk));
-        self.open = Some(Box::new(OpenSync { sync: *sync, batch, download, was_cut: false }));
+        let fits = !batch.is_empty() && fitting(&batch, run.app.limits) == batch.len();
+        let encoded = fits.then(|| run.packer.encode_with_span(&batch));
+        let (sync, token) = (*sync, Some(token(run, id, self.home)));
+        self.open =
+            Some(Box::new(OpenSync { sync, batch, encoded, token, download, was_cut: false }));
     }
 
     /// One connection to one edge.
@@ -140,7 +150,7 @@ impl Light {
     ) -> Result<Fetched, Setback> {
         let Self { home, disk, open, .. } = self;
         let sync = open.as_mut().expect("a sync has begun");
-        let token = token(run, id, *home);
+        let token = sync.token.take().unwrap_or_else(|| token(run, id, *home));
         let only_uploads = sync.download.is_none();
         let mut connection = match only_uploads.then(|| run.spares.take(attempt.edge)).flatten() {
             Some(spare) => spare,
@@ -290,8 +300,13 @@ impl OpenSync {
             sabotage_batch(run, sync, &mut batch);
             batch
         };
+        let encode = |campaigns: &[CampaignId]| {
+            let ready = self.encoded.clone().filter(|_| campaigns == self.batch);
+            ready.unwrap_or_else(|| run.packer.encode_with_span(campaigns))
+        };
         let due = deliveries.iter_mut().take(SyncRequest::UPLOADS_MAX);
-        let uploads: Vec<_> = due.map(|it| outbox.upload(run, home, it, batch_of)).collect();
+        let uploads: Vec<_> =
+            due.map(|it| outbox.upload(run, home, it, batch_of, encode)).collect();
         let is_last =
             uploads.len() == deliveries.len() && deliveries.iter().all(|it| outbox.is_last(it));
         let download = self.download.as_ref().filter(|_| is_last);
@@ -488,7 +503,7 @@ impl From<DownloadError> for Wrong {
     }
 }
 
-fn read_reply(request: &SyncRequest, bytes: &bytes::Bytes) -> Result<SyncReply, Wrong> {
+fn read_reply(request: &SyncRequest, bytes: &Bytes) -> Result<SyncReply, Wrong> {
     let reply = SyncReply::decode(bytes).map_err(Wrong::from_error)?;
     let pieces = if reply.catching_up { 0 } else { request.downloads.len() };
     let fits = reply.receipts.len() == request.uploads.len() && reply.pieces.len() == pieces;

@@ -298,7 +298,7 @@ impl Phone {
         errand: Errand,
     ) -> anyhow::Result<()> {
         match &mut self.kind {
-            Kind::Light(light) => light.begin(run, sync, batch, errand),
+            Kind::Light(light) => light.begin(run, self.id, sync, batch, errand),
             Kind::Real(real) => real.begin(sync, batch, errand).await?,
             Kind::Process(process) => process.record(batch).await?,
         }

@@ -3,6 +3,7 @@
 //! Invariant: for each writer, `folded <= safe <= head`, and only a receipt moves the first two.
 //! Cost: a batch is kept as the sync that drew it, and drawn again when it must be sent again.
 
+use bytes::Bytes;
 use driftwood_flow::Limits;
 use driftwood_protocol::{LedgerId, Mark, Receipt, SafePrefix, Updates, Upload};
 use serde::{Deserialize, Serialize};
@@ -95,13 +96,14 @@ impl Outbox {
         unfolded.map(start).collect()
     }
 
-    /// The delivery's next upload. `batch_of` gives a sync's impressions.
+    /// The delivery's next upload. `batch_of` gives a sync's impressions, and `encode` is as the packer's.
     pub fn upload(
         &self,
         run: &Run,
         ledger: LedgerId,
         delivery: &mut Delivery,
         batch_of: impl Fn(&PlannedSync) -> Vec<CampaignId>,
+        encode: impl Fn(&[CampaignId]) -> (Bytes, Mark),
     ) -> Upload {
         let (writer, base) = (&self.writers[delivery.writer], delivery.next);
         let unsent = writer.batches.iter().filter(|(end, _)| *end > base.seq);
@@ -111,7 +113,7 @@ impl Outbox {
             campaigns.extend(&batch[batch.len().saturating_sub((end - base.seq) as usize)..]);
         }
         campaigns.truncate(fitting(&campaigns, run.app.limits));
-        let (updates, span) = run.packer.encode_with_span(&campaigns);
+        let (updates, span) = encode(&campaigns);
         delivery.end = run.packer.end(base, span);
         Upload { ledger, nonce: writer.nonce, base, updates, withdrawn: 0 }
     }
@@ -146,7 +148,7 @@ impl Outbox {
 }
 
 /// How many of the first impressions an edge takes in one batch. The library splits a backlog likewise.
-fn fitting(campaigns: &[CampaignId], limits: Limits) -> usize {
+pub(super) fn fitting(campaigns: &[CampaignId], limits: Limits) -> usize {
     let count = limits.amount.min(campaigns.len().min(Updates::COUNT_MAX) as u64);
     if count <= limits.keys {
         return count as usize;
