@@ -63,7 +63,7 @@ A light phone that waits for its next sync still has a task of its own in `attac
 
 ## The third attempt
 
-At full size the tool shares its machines with the edges, and took more CPU than they did. **It now takes a quarter less in `attach`.**
+At full size the tool shares its machines with the edges, and took more CPU than they did. **It now takes a fifth to a quarter less in `attach`,** where we had hoped for half.
 Three edges and three `attach play` shared four cores, at 215 returns and about 250 small syncs a second. Other work ran on the cores' siblings, so only the ratio to the edges' CPU, whose build stayed the same, means anything. One run each.
 
 | | The tool's CPU over the edges' | Its sleeps in 10 s |
@@ -79,6 +79,10 @@ Three edges and three `attach play` shared four cores, at 215 returns and about 
 | A pack's parts are joined once, and not by each phone | 1.9 in `load`, under 0.5 | Each of 27 parts had a few bits of nearly every word. |
 | aws-lc's X25519 | about 5, 3 | It sends the same bytes as ring's. |
 | A byte of headroom for each campaign; one map for bounds' numbers | 2.1; 1.2 before | They were misses of the cache in arrays of 360 KB. |
+| A batch is encoded, and its token minted, with its group; a sync writes the journal twice, not four times | 5; 3 before | Made after the runs above, and not timed by itself. |
+
+With that last change, on two cores at half the rate and in turn, the ratio was 1.18 and 1.17 before, and 0.96 and 0.93 after. There the old tool had only two threads.
+**No gain is shown for `load`:** one pair of runs at 170 syncs a second gave 3.59 and 3.64 ms, in which real phones and the sampling of sockets weigh more than these changes.
 
 **What stands in the way.** Nothing of ours is over 3%. Code that runs once for each sync runs from cold caches, five to ten times slower than in a loop, and only delaying phones until several are due would cure that.
 Receiving packs is 17 to 28%, of which the copy is 6. Most of the rest is the *edge's* sending, which on loopback runs when the tool acknowledges: this kernel's congestion control is BBR without `fq`, and each timer for pacing costs a virtual machine an exit.

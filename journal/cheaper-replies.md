@@ -63,6 +63,16 @@ Figures are shares of the edges' samples, in one profile each, without link-time
 | A pack looks for values that came back only among those that came after its start | `steady.toml` | 0.7 | 0.1 |
 | A slice: lists are filed by their numbers, ids are sorted alone, and a row has its bytes, its newest dot and its values' tick in itself | `targeted.toml` | 32.0 | 24.1 |
 
+Not timed by themselves: a slice's row in two aligned lines of the cache, both read ahead; the latest 256 KB of values side by side; the last page of removed dots encoded once; and reading ahead as a part's rows are split into columns.
+
+| All of them, on one core for three edges. The later build also has other gains, which make its shares larger | `33facc9d` | Now | Bytes down, before and after |
+|---|---|---|---|
+| `targeted.toml` | 33.9 | 18.9 | 97,979; 97,933 |
+| The target's mix, at 27 returns a second for each edge, without delays | 5.1 | 3.7 | 1,284,918; 1,286,391 |
+| `churn.toml` | 26.6 | 22.3 | 1,480,860; 1,462,539 |
+
+Bytes differ a little from run to run, with the moments at which packs are made. **The goals for a whole return were out of this part's reach:** it is 3 to 5% of one. We did not measure the p99 of a storm's first seconds, for want of quiet cores.
+
 **A cursor is placed by its size first.** The two searches among past frontiers read 16 of them, from cold memory, and were made twice for a small sync: a tenth of the replies' cost on real machines. Most now read one or two.
 
 **A phone that gets an earlier checkpoint's pack needs no second request.** It lacked the values that had left between the two checkpoints and come back since, and asked for those by name, a tick later. That was most of the phones of a storm's first seconds.
@@ -86,4 +96,5 @@ The checkpoints have those names, so the values now come with the tail, up to 12
 
 - **One file in order of birth, of which each phone gets the end.** A manifest could name that. But a cut download could not go on in another edge's pack, and values that left and came back would add some 400 KB.
 - **One section of rows for several packs.** Rows are 60% of a pack's cost. Sharing them over an eighth of the age costs 0.35% more bytes, and would save about 1% of an edge in a storm. In `steady.toml` and `churn.toml` it saves little, since packs would expire with the oldest of their group.
+- **Packs on another thread.** The core would still select and copy, which is a quarter of the work, and an edge with one core gains no CPU. The packs that hold up most are those that a sync must wait for, which would need a new state of a sync. It remains the cure for the stall of an install's pack: we put that at 35 ms here, and over 100 on slow machines.
 - **A deflate of our own,** for runs and Huffman codes only: a fifth of a pack's cost, for a second encoder to keep.
