@@ -82,6 +82,7 @@ Three edges and three `attach play` shared four cores, at 215 returns and about 
 | A batch is encoded, and its token minted, with its group; a sync writes the journal twice, not four times | 5; 3 before | Made after the runs above, and not timed by itself. |
 
 With that last change, on two cores at half the rate and in turn, the ratio was 1.18 and 1.17 before, and 0.96 and 0.93 after. There the old tool had only two threads.
+Beside 300 real edges, without that change, the tool took 421 ms a second in the calm start, where `33facc9d`'s had taken 485 on better machines. **That is still about as much as its edge.**
 **No gain is shown for `load`:** one pair of runs at 170 syncs a second gave 3.59 and 3.64 ms, in which real phones and the sampling of sockets weigh more than these changes.
 
 **What stands in the way.** Nothing of ours is over 3%. Code that runs once for each sync runs from cold caches, five to ten times slower than in a loop, and only delaying phones until several are due would cure that.

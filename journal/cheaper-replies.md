@@ -71,6 +71,8 @@ Not timed by themselves: a slice's row in two aligned lines of the cache, both r
 | The target's mix, at 27 returns a second for each edge, without delays | 5.1 | 3.7 | 1,284,918; 1,286,391 |
 | `churn.toml` | 26.6 | 22.3 | 1,480,860; 1,462,539 |
 
+On 300 real edges, in one run each on different machines, replies and packs went from 3.5 to 2.3% in the calm start, and from 2.7 to 1.4% once small syncs had begun. The handshake, which did not change, went from 6.6 to 5.7 and from 5.3 to 5.8.
+
 Bytes differ a little from run to run, with the moments at which packs are made. Phones of `cd8b256e` and `c662031f`, light and real, passed a small storm against these edges. **The goals for a whole return were out of this part's reach:** it is 3 to 5% of one. We did not measure the p99 of a storm's first seconds, for want of quiet cores.
 
 **A cursor is placed by its size first.** The two searches among past frontiers read 16 of them, from cold memory, and were made twice for a small sync: a tenth of the replies' cost on real machines. Most now read one or two.
