@@ -37,6 +37,43 @@ The method is that of [huge-pages.md](huge-pages.md): 133 returns a second an ed
 | A core that is stuck? | Its ticks are taken to go on. |
 | A server's new connection? | It cannot be told from a device's, and waits up to a tick and a quarter. Its later requests wait for nothing, as before. |
 
+## The wait
+
+At first the slowest syncs waited longer, since some requests just missed their tick. Either the thread was resting, or a server's write had brought the ticks forward after the group's time was set.
+These are whole runs of `steady.toml`, cut to 90 syncs a second on each of three edges that shared a core. Two runs that stalled, one without groups and one in the third row, are left out: 333 and 451.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| No groups | 91, 94 | 149, 179 |
+| Groups | 95, 97 | 163, 167 |
+| With a last look 4 ms before each tick | 98 | 167 |
+| With a group that follows an early tick | 93, 96, 98 | 166, 168, 174 |
+| **With both** | **91, 94, 94, 94, 95** | **147, 152, 152, 162, 172** |
+
+## The gain together
+
+With [huge pages](huge-pages.md), against the code before both, in whole runs that took turns on a crowded machine. They had no LTO, and came before the two cures above.
+
+| Syncs per CPU-second | Before | After |
+|---|---|---|
+| `storm.toml`, three edges, 400 a second | 438, 466 | 550, 496 |
+| `steady.toml`, three edges, 310 a second | 662, 601 | 714, 667 |
+
+Side by side in one cluster, where the machine's noise is shared, an edge took 0.83, 0.92 and 0.84 of the time.
+
+## What stands in the way
+
+| Share of the devices' thread, with groups | % | |
+|---|---|---|
+| `sendfile` | 18 | 450 pages, each taken and given back. Small folios, CUBIC and a send buffer of 4 MB were all within 10% in a program that did nothing else |
+| The rest of the kernel | 21 | Three writes, the close and four or five wakings for each tick |
+| Curves and ciphers | 21 | Near their cost in a loop |
+| tokio, rustls, hyper, our own code, and copies | 34 | No function has 1%, but for copying. The request is copied six times, for a few µs |
+| `malloc` | 6 | 246 calls for 170 KB. No caller makes ten |
+
+- **Fat LTO with one codegen unit** gave 730, 777 and 786 returns per CPU-second against 685, 777 and 735, on five edges of a quiet machine. The build took 720 s against 236. Not taken.
+- **Profile-guided optimisation** is the one large step that is left for a flat profile. It was not tried: `cargo build` cannot do it alone, and a stored profile would soon be stale.
+
 ## What this does not show
 
 On loopback a phone answers at once, so a group also stays together for its tokens, requests and packs. Real phones' round trips differ, and scatter those steps. Then only accepting, the handshake and the reply share warm caches,

@@ -21,6 +21,7 @@ Where there are three figures, the variants changed places twice. Places alone d
 | **glibc, trimmed, with huge pages from 448 of 512** | **0.90, 0.99, 0.94** | **The same: 98 and 98** |
 
 Against the last row, a threshold of 100 pages with arenas that grow by 2 MB took 1.04 of the time, and a single arena 1.03.
+The program's code in huge pages of the page cache took 1.00, on cores that were overloaded, and 9 MB more.
 
 **The wrong guess** was that the gain came from the allocator. It came from the pages. A miss in the TLB walks two page tables in a virtual machine, and the core's work is scattered over 90 MB.
 The time in `malloc` is mostly the first touch of cold memory, which another allocator only moves. glibc's own setting for huge pages had gained nothing, we suppose because a thread's arena grows by less than one at a time.

@@ -27,6 +27,7 @@ use mio::{Events, Interest, Poll, Registry, Token, Waker, unix::SourceFd};
 use tokio::{
     net::{TcpListener, TcpStream},
     task::coop::unconstrained,
+    time::sleep_until,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,6 +37,8 @@ use crate::socket;
 const REST: Duration = Duration::from_millis(10);
 /// How long before a tick new connections come in: time for their handshakes, a rest, and their requests.
 const LEAD: Duration = Duration::from_millis(20);
+/// How long before a tick a thread looks for requests, so that none misses it by resting.
+const LAST_LOOK: Duration = Duration::from_millis(4);
 /// So many handshakes gain little by waiting for more.
 const FULL_GROUP_CONNECTIONS: u32 = 24;
 /// So many different devices within [`CROWD_TIME`] are a crowd. One that syncs in a loop is none.
@@ -126,6 +129,13 @@ impl Ticks {
         Some(before_tick.min(now + until_full))
     }
 
+    /// How long a thread may rest. It stretches a rest by half, rather than take a second, short one.
+    fn rest_length(&self, next_group: Option<Instant>, now: Instant) -> Duration {
+        let last_look = lock(&self.tick).as_ref().and_then(|it| it.end.checked_sub(LAST_LOOK));
+        let next = [next_group, last_look].into_iter().flatten().filter(|&at| at > now).min();
+        next.map(|at| at - now).filter(|&it| it <= REST * 3 / 2).unwrap_or(REST)
+    }
+
     /// Ends every thread's rest, since the core has answers for them.
     pub fn ring(&self) {
         // A bell that fails costs a tick.
@@ -162,12 +172,15 @@ impl Group {
 
     async fn gather_next(&mut self, ticks: &Ticks) {
         let now = Instant::now();
-        let next_at = ticks.next_group_at(self, now);
-        *self = Self::new(now);
-        NEXT_GROUP.set(next_at);
-        if let Some(at) = next_at {
-            tokio::time::sleep_until(at.into()).await;
+        let last = std::mem::replace(self, Self::new(now));
+        let Some(mut at) = ticks.next_group_at(&last, now) else { return };
+        // The tick in between may come early, and so bring the one after it forward.
+        while Instant::now() < at {
+            NEXT_GROUP.set(Some(at));
+            sleep_until(at.min(Instant::now() + LEAD).into()).await;
+            at = ticks.next_group_at(&last, now).unwrap_or(now).min(at);
         }
+        NEXT_GROUP.set(None);
     }
 }
 
@@ -177,13 +190,12 @@ impl Rest {
         let looks_again = match STAGE.get() {
             Stage::Worked => self.ticks.is_crowded(Instant::now()),
             Stage::Looked => {
-                let until_group = || NEXT_GROUP.get()?.checked_duration_since(Instant::now());
-                let length = until_group().map_or(REST, |it| it.min(REST));
+                let length = self.ticks.rest_length(NEXT_GROUP.get(), Instant::now());
                 // The bell may have rung before this rest began.
                 let has_rung = self.bell.poll(&mut self.events, Some(length)).is_ok()
                     && !self.events.is_empty();
                 // The runtime's own wait would end for each connection that joins the next group.
-                has_rung || until_group().is_some()
+                has_rung || NEXT_GROUP.get().is_some_and(|at| at > Instant::now())
             }
             Stage::Rested => false,
         };
@@ -283,11 +295,21 @@ mod tests {
         assert_eq!(next_group_after(22, 4 * FULL_GROUP_CONNECTIONS), Some(32));
         // A core that is stuck holds no connection back for longer.
         assert_eq!(next_group_after(422, 1), Some(460));
+        ticks.note_tick(start + ms(25), ms(40));
+        assert_eq!(next_group_after(22, 1), Some(45), "after a tick that came early");
         ticks.note_tick(start, Duration::ZERO);
         assert_eq!(next_group_after(5, 1), None);
         ticks.note_tick(start, ms(40));
         ticks.note_device("after a lull", start + ms(500));
         assert_eq!(next_group_after(502, 1), None);
+    }
+
+    #[test]
+    fn a_rest_ends_for_a_group_and_just_before_a_tick() {
+        let (ticks, start, ms) = (Ticks::default(), Instant::now(), Duration::from_millis);
+        ticks.note_tick(start, ms(40));
+        let rest_at = |now_ms| ticks.rest_length(Some(start + ms(20)), start + ms(now_ms));
+        assert_eq!([2, 7, 18, 22, 33, 37].map(rest_at), [10, 13, 2, 14, 3, 10].map(ms));
     }
 
     #[test]
