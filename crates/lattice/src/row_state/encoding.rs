@@ -3,8 +3,6 @@
 //! So its edges, devices and exporters read every state, and its own are those that have no tail.
 //! The parts' lines follow the tail, if any has one.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Birth, Cells, Line, Name, Origin, Part, RowState};
@@ -77,7 +75,7 @@ impl<V: Clone + Ord + Serialize + DeserializeOwned> RowState<V> {
             let is_in_head = |id, value| cells.get(&id).is_some_and(|it| &it.1 == value);
             (name, part.origin, pack(name, own, |id, it| (!is_in_head(id, it)).then(|| it.clone())))
         };
-        let tail = match self.parts.first_key_value().filter(|_| self.parts.len() == 1) {
+        let tail = match self.parts.iter().next().filter(|_| self.parts.len() == 1) {
             Some((_, part)) if part.origin != Origin::Awaited => Tail::Row(part.origin),
             Some((&Name { birth: Some(birth), .. }, _)) => Tail::Update(birth),
             _ => Tail::Parts(self.parts.iter().map(packed).collect()),
@@ -113,7 +111,7 @@ impl<V: Clone + Ord + Serialize + DeserializeOwned> RowState<V> {
                 Self { parts: parts.into_iter().map(part).collect::<Option<_>>()? }
             }
         };
-        for (name, part) in &mut state.parts {
+        for (name, part) in state.parts.iter_mut() {
             if !lines.is_empty() {
                 let line: Option<Line>;
                 (line, lines) = postcard::take_from_bytes(lines).ok()?;
@@ -138,7 +136,7 @@ impl<V: Clone + Ord + Serialize + DeserializeOwned> RowState<V> {
             ),
             (row, Part { origin: Origin::Old, line: None, cells }),
         ];
-        Self { parts: BTreeMap::from_iter(parts.into_iter().filter(|it| it.1.suits(it.0))) }
+        Self { parts: parts.into_iter().filter(|it| it.1.suits(it.0)).collect() }
     }
 }
 
