@@ -71,6 +71,8 @@ Side by side in one cluster, where the machine's noise is shared, an edge took 0
 | tokio, rustls, hyper, our own code, and copies | 34 | No function has 1%, but for copying. The request is copied six times, for a few µs |
 | `malloc` | 6 | 246 calls for 170 KB. No caller makes ten |
 
+- **The 32 MB for large bursts** are used up at about 450 returns a second, since a tick's packs all leave together. The rest then go in small bursts. At a quarter of both figures, a return took 3.6 and 3.9 calls of `sendfile`, and 1.9 and 2.0 with twice the room.
+  Its CPU could not be told from the noise, so the bound on what slow readers hold was left as it is.
 - **Fat LTO with one codegen unit** gave 730, 777 and 786 returns per CPU-second against 685, 777 and 735, on five edges of a quiet machine. The build took 720 s against 236. Not taken.
 - **Profile-guided optimisation** is the one large step that is left for a flat profile. It was not tried: `cargo build` cannot do it alone, and a stored profile would soon be stale.
 
@@ -78,3 +80,6 @@ Side by side in one cluster, where the machine's noise is shared, an edge took 0
 
 On loopback a phone answers at once, so a group also stays together for its tokens, requests and packs. Real phones' round trips differ, and scatter those steps. Then only accepting, the handshake and the reply share warm caches,
 and a phone waits up to a tick longer. With the links of `mobile.toml`, at 55 returns a second, the thread took 3,360 ms without and 3,077 and 3,145 with groups and huge pages, in one run.
+
+Among 300 edges on real machines, the handshake fell from 6.9 to 5.2% of an edge's time, and resting rose from 1.5 to 2.3%. The thread's whole share stayed at 34%, since `sendfile` rose from 6.0 to 8.0%.
+That is one run each, on other machines and with other changes, and the second was overloaded. So **the gain is not shown at full size.**
