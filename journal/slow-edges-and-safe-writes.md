@@ -48,13 +48,28 @@ Beside that:
 - That the word may follow the offer in a message of its own. The simulator delivered it first.
 
 **That extra copies would be few.** The first design sent an overdue batch whole to both other keepers, and had a straggler call each batch stranded that it knew no mate to have. On 300 real edges, of which 61 were stragglers,
-a healthy edge then sent 26 batches a second to further keepers, and went around a keeper 45 times, beside 11 roamers. Together with a change to stand-ins, links carried 5.9 MB/s of batches in place of 3.0, and no edge was current.
-Now only names go out of turn. **That has not been run on real machines.** In that run several ledgers had three stragglers for keepers, so no rule here would have made it current.
+a healthy edge then sent 26 batches a second to further keepers, and went around a keeper 45 times, beside 11 roamers. Now only names go out of turn.
 
 Dating every debt of a straggler by the hello's arrival made an old one seem 1.5 s newer, the length of its turn. So only a debt of under 450 ms is dated so.
 
+The simulator's judge also objected to seed 66 of the days' histories, on one commit on the way. An edge that lacked a tied write lowered a stamp's prior of 4 to its own total of 1, which was that very stamp, and showed 2 where 5 were written.
+That is in `OwnAdd::cap_priors`, is older than this change, and never shows more than was written. It is not mended, and no fixed seed reaches it now.
+
+## On real machines
+
+**The aim of 99% was not met, and no gain has been shown there.** Each figure is of one run, of `6c2dc013`, which has the first design of the copies above, and other changes. Its machines lost 16% of their time, where those of the first runs had lost 7 to 11%.
+
+| | `33facc9d`, on the same machines | `6c2dc013` |
+|---|---|---|
+| 300 edges at half the target, before any fault: current; an edge's CPU, ms/s | 0%; 430 | 0%; 430 |
+| 1,000 edges at 6,700 returns a second, before any fault: current | not run; 100% on the better machines | 42 to 92% |
+
+Among the 300, several ledgers had three stragglers for keepers, so no rule here could have made them current. Among the 1,000, 21 edges were lasting stragglers, and hardly any status blamed one or its ledger.
+Nearly all blamed the top level's totals, whose median age was then 5.2 s, against the 4.8 allowed. In the simulator, three of 54 edges that take 2.8 s for each turn now take "current" from no other.
+
 ## What stands in the way
 
+- **The margin, among many edges that are each a little slow.** A wave takes 2 s and a mate's hello up to 0.8, and the top level is as old as the worst of 333 ways. Shorter waves, or earlier deadlines, would buy margin with CPU. Neither was tried.
 - A ledger whose three keepers are all slow.
 - An edge that has just become slow is still a third of the cluster's way to some totals, until it has called itself a straggler and its watchers have moved.
 - A carried batch that is delivered after more than 1.5 s still takes "current" from all for about 4 s. A reader may hold the keeper's report from just before, and no carrier can know that it does not.

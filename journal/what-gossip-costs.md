@@ -22,7 +22,23 @@ The wire and the disk keep their formats.
 - A replica takes all of a tally's counts in one pass, and goes the slow way only for those that reach an alarm.
 - A report with most of a node's totals replaces the node's record. It used to be logged, and written again at the next checkpoint.
 
-MEASURED
+**The gain is small beside the target, and loosely measured.** The machine was crowded, and each figure is of one run, in ms of CPU for each edge and second.
+
+| 48 real edges on four cores, by profile | Before, at 4 returns a second each | With the first form of this change, at 3.8 |
+|---|---|---|
+| Decoding reports | 4.7 | 3.2 |
+| Merging, climbing and saving | 4.7 | 2.9 |
+| Coding its own | 2.8 | 1.5 |
+| Showing counts in the views | 7.5 | 6.1 |
+
+| `gossip --edges 48 --scale 0.1 --steady --seconds 4`: the core | `33facc9d` | The last form, with other changes to batches |
+|---|---|---|
+| The storm | 26.1 | 21.0 |
+| The ordinary peak | 7.5 | 10.2 |
+| Edits alone, which this change does not touch | 0.74 | 1.00 |
+
+Bytes and lags were the same. The last row says that the second run was slower for other reasons, but **a loss at the ordinary peak is not ruled out**: a report of a few thousand totals is now made from a pass over all keys.
+No profile was taken among 1,000 real edges. An edge there took 94 to 113 ms/s with these changes, on worse machines than the 92 above. The budget for all that is fixed is 25.
 
 ## Links that rest
 
