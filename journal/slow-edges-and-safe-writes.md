@@ -24,9 +24,8 @@ A safe write is on two disks. So whoever is excused, the other holder must owe i
 
 Beside that:
 
-- A carried batch that has been owed for 550 ms is named to another keeper too, ahead of every queue, and then to the third. One that answers that it lacks the batch is sent it. A backlog of more than 32 for one ledger is left alone.
+- A carried batch that has been owed for 550 ms is named to another keeper too, ahead of every queue, and then to the third. One that answers that it lacks the batch is sent it. A backlog of more than four for one ledger is left alone, and so is a keeper that is known to be slow. With 32, three slow keepers did not drain their backlog in 45 s.
 - A watcher stays with its present contact until an edge that has restarted says that it is current.
-- A restarted keeper names the batches on its disk in its first hellos, so that its mates need not wait to be asked about each.
 
 ## The options
 

@@ -116,11 +116,7 @@ impl Ledgers {
         let count = lacked.partition_point(|it| age_ms(it) >= NAMED_AGE_MS).min(NAMED_MAX);
         // Names are of no use if the rest are too old as well. Nor if the link is the slow one, which they would fill.
         let rest_ms = lacked.get(count).map_or(0, age_ms);
-        // After a start, nothing else shows that the receiver has the batches which were on this disk.
-        let has_started = links.is_healing(keeper, now)
-            && lacked.first().is_some_and(|it| age_ms(it) == Millis::MAX);
-        let count =
-            if rest_ms < AGE_MAX_MS && (links.is_slow() || has_started) { count } else { 0 };
+        let count = if rest_ms < AGE_MAX_MS && links.is_slow() { count } else { 0 };
         Owed {
             age_ms: lacked.first().map_or(0, age_ms),
             named: lacked[..count].iter().map(|it| it.1).collect(),

@@ -32,7 +32,7 @@ const FEW: usize = 64;
 /// A batch that has been owed for so long is named to another keeper too. Both others are tried before it is late.
 const PRESS_MS: Millis = 550;
 /// More of one ledger are a backlog, which is late anyway, and must not be asked about three times.
-const PRESSED_MAX: usize = 32;
+const PRESSED_MAX: usize = 4;
 
 #[derive(Default)]
 pub(in crate::edge::ledger) struct Undelivered {
@@ -161,7 +161,12 @@ impl Ledgers {
             let is_untried =
                 |it: &EdgeId| lacking.contains(it) && Some(*it) != asked && !pressed.contains(it);
             let mut untried = keepers.into_iter().filter(is_untried);
-            if let Some(keeper) = untried.find(|&it| !io.links.is_clogged(it, io.now)) {
+            let is_slow = |it| {
+                io.links.is_straggler(it)
+                    || io.links.is_suspect(it, io.now)
+                    || io.links.is_clogged(it, io.now)
+            };
+            if let Some(keeper) = untried.find(|&it| !is_slow(it)) {
                 io.note("batches_named_to_another_keeper");
                 pressed.push(keeper);
                 self.offers.entry(keeper).or_default().push(Offered::Id(id));
