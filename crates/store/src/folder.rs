@@ -31,3 +31,14 @@ pub(crate) fn share_a_volume(one: &Path, other: &Path) -> bool {
 pub(crate) fn share_a_volume(_: &Path, _: &Path) -> bool {
     false
 }
+
+/// How much more its volume can take, or 0 if that is unknown.
+#[cfg(unix)]
+pub(crate) fn free_bytes(folder: &Path) -> u64 {
+    rustix::fs::statvfs(folder).map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize))
+}
+
+#[cfg(not(unix))]
+pub(crate) fn free_bytes(_: &Path) -> u64 {
+    0
+}

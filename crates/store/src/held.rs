@@ -6,9 +6,16 @@ use driftwood_protocol::Storage;
 
 use crate::database::Visit;
 
+/// What a write takes beside its key and value.
+const ENTRY_BYTES: usize = 128;
+
 /// Each key's new value; `None` deletes it.
 #[derive(Default)]
-pub struct Held(BTreeMap<Key<'static>, Option<Vec<u8>>>);
+pub struct Held {
+    writes: BTreeMap<Key<'static>, Option<Vec<u8>>>,
+    /// About how much memory they take.
+    bytes: usize,
+}
 
 /// Ordered as its bytes are. The first sixteen lie in the map's own nodes, so a search seldom follows a pointer.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -40,30 +47,41 @@ impl Held {
 
     /// Each key, in order, with its new value or `None`.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (&[u8], Option<&[u8]>)> {
-        self.0.iter().map(|(key, value)| (&*key.bytes, value.as_deref()))
+        self.writes.iter().map(|(key, value)| (&*key.bytes, value.as_deref()))
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.writes.is_empty()
     }
 
     /// `None` if the key has not been written.
     pub(crate) fn get<'a>(&'a self, key: &'a [u8]) -> Option<Option<&'a [u8]>> {
-        let writes: &BTreeMap<Key<'a>, _> = &self.0;
+        let writes: &BTreeMap<Key<'a>, _> = &self.writes;
         writes.get(&Key::new(key)).map(Option::as_deref)
     }
 
     pub(crate) fn set(&mut self, key: &[u8], value: Option<Vec<u8>>) {
-        self.0.insert(Key::new(key.to_vec()), value);
+        self.insert(Key::new(key.to_vec()), value);
+    }
+
+    fn insert(&mut self, key: Key<'static>, value: Option<Vec<u8>>) {
+        let key_bytes = ENTRY_BYTES + key.bytes.len();
+        let weigh = |value: &Option<Vec<u8>>| key_bytes + value.as_ref().map_or(0, Vec::len);
+        self.bytes += weigh(&value);
+        self.bytes -= self.writes.insert(key, value).as_ref().map_or(0, weigh);
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub(crate) fn extend(&mut self, later: Self) {
-        self.0.extend(later.0);
+        later.writes.into_iter().for_each(|(key, value)| self.insert(key, value));
     }
 
     /// Visits the entries under `prefix` that `below` visits, as these writes leave them.
     pub(crate) fn scan_over(&self, prefix: &[u8], visit: Visit, below: impl FnOnce(Visit)) {
-        let from_prefix = self.0.range(Key::new(prefix.to_vec())..);
+        let from_prefix = self.writes.range(Key::new(prefix.to_vec())..);
         let mut written = from_prefix
             .take_while(|(key, _)| key.bytes.starts_with(prefix))
             .filter_map(|(key, value)| Some((&*key.bytes, value.as_deref()?)))

@@ -21,8 +21,16 @@ use crate::{Held, InPlace, StoreError, folder};
 pub(crate) const FILE_NAME: &str = "driftwood.redo";
 
 const BLOCK_BYTES: usize = 4096;
-/// It also bounds the memory for writes that the database lacks.
-const FILE_BYTES_MAX: usize = 24 << 20;
+/// The log starts again at this length, if the database then has little to take over.
+const FILE_BYTES_USUAL: usize = 24 << 20;
+/// Otherwise it goes on, so that more of it is overwritten or deleted first, and marks share pages.
+const FILE_BYTES_MAX: usize = 64 << 20;
+/// But only on a volume with this much room, since the database needs some to take it over.
+const ROOMY_BYTES: u64 = 512 << 20;
+/// Little is this part of the log.
+const LITTLE_DIVISOR: usize = 16;
+/// It bounds the memory for writes that the database lacks, and the pause in which that takes them.
+const LOGGED_BYTES_MAX: usize = 24 << 20;
 /// With less room than this left, the next commit goes to the database. That is known before it begins.
 const SPARE_BYTES: usize = 1 << 20;
 /// The file grows by this many zeros at a time, since a sync is cheap only if it allocates nothing.
@@ -53,6 +61,8 @@ pub(crate) struct RedoLog {
     folder: PathBuf,
     file: Option<(File, InPlace)>,
     file_bytes: usize,
+    /// As of the last time that the file grew or was opened.
+    is_roomy: bool,
     end: usize,
     /// `None` while the log may not be used: after a write has failed, or before the database's first commit.
     base: Option<u128>,
@@ -91,10 +101,11 @@ impl RedoLog {
             read.map_err(StoreError::at(&path))?;
         }
         let replay = base.map(|base| Replay::read(&bytes, base, ids)).unwrap_or_default();
+        let is_roomy = file.is_some() && folder::free_bytes(folder) >= ROOMY_BYTES;
         let (folder, end) = (folder.into(), replay.end);
         let file = file.map(|file| InPlace::files([&path]).map(|it| (file, it))).transpose()?;
         let file_bytes = marked_bytes(&bytes).max(end);
-        Ok((Self { folder, file, file_bytes, end, base, record: Vec::new() }, replay))
+        Ok((Self { folder, file, file_bytes, is_roomy, end, base, record: Vec::new() }, replay))
     }
 
     /// The base of the first record in `folder`, if there is one. The database had synced that commit.
@@ -112,11 +123,11 @@ impl RedoLog {
         writes: &Held,
         declare: impl FnOnce() -> Result<(), StoreError>,
     ) -> Result<bool, StoreError> {
-        let Some(base) = self.base.filter(|_| !self.is_full()) else { return Ok(false) };
+        let Some(base) = self.base else { return Ok(false) };
         let mut record = std::mem::take(&mut self.record);
         encode(name(base, id), writes, self.end, &mut record);
         let end = self.end + record.len();
-        if end >= FILE_BYTES_MAX {
+        if end >= self.bytes_max() {
             return Ok(false);
         }
         self.suspend();
@@ -147,6 +158,7 @@ impl RedoLog {
             let filling = [&zeros, END_MARK].concat();
             self.write(self.file_bytes, &filling)?;
             self.file_bytes = file_bytes;
+            self.is_roomy = folder::free_bytes(&self.folder) >= ROOMY_BYTES;
         }
         Ok(())
     }
@@ -166,8 +178,15 @@ impl RedoLog {
         file.sync_data()
     }
 
-    pub(crate) fn is_full(&self) -> bool {
-        self.end + SPARE_BYTES >= FILE_BYTES_MAX
+    /// Whether the next commit is the database's. The records come to the writes `logged`.
+    pub(crate) fn is_full(&self, logged: &Held) -> bool {
+        let is_little = logged.bytes() <= self.end / LITTLE_DIVISOR;
+        self.end + SPARE_BYTES >= if is_little { FILE_BYTES_USUAL } else { self.bytes_max() }
+            || logged.bytes() + SPARE_BYTES >= LOGGED_BYTES_MAX
+    }
+
+    fn bytes_max(&self) -> usize {
+        if self.is_roomy { FILE_BYTES_MAX } else { FILE_BYTES_USUAL }
     }
 
     /// Where its last record ends.

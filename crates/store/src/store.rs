@@ -428,6 +428,9 @@ impl Store {
 
     /// Commits the transaction to the redo log, as `id`, if it can go there.
     fn append(&mut self, id: u128) -> Result<bool, StoreError> {
+        if self.is_compacting() {
+            return Ok(false);
+        }
         let Self { database, redo, is_redo_declared, transaction, .. } = self;
         let declare = || {
             if !*is_redo_declared {
@@ -582,7 +585,7 @@ impl Storage for Store {
     }
 
     fn is_compacting(&self) -> bool {
-        self.redo.is_full()
+        self.redo.is_full(&self.logged)
     }
 
     fn delete(&mut self, key: &[u8]) {

@@ -87,6 +87,33 @@ fn the_log_stays_small_and_its_old_records_do_not_come_back() {
 }
 
 #[test]
+#[cfg(unix)]
+fn a_backlog_of_some_seconds_stays_in_the_log_and_a_longer_one_does_not() {
+    for (backlog_mb, stays) in [(8, true), (30, false)] {
+        let machine = Machine::new();
+        let mut store = with_three_records(&machine);
+        for number in 0..48_u8 {
+            number.checked_sub(backlog_mb).inspect(|&old| store.delete(&[1, old]));
+            store.put_owned(&[1, number], vec![number; 1 << 20]);
+            store.commit().unwrap();
+        }
+        drop(store);
+        let database_bytes = machine.path("edge/driftwood.db").metadata().unwrap().len();
+        assert_eq!(database_bytes < 1 << 20, stays);
+        assert_eq!(contents(&mut machine.open("edge"), &[1]).len(), backlog_mb.into());
+    }
+}
+
+#[test]
+fn the_batches_of_one_long_turn_go_to_the_log() {
+    let machine = Machine::new();
+    let mut store = with_three_records(&machine);
+    (0..6).for_each(|number| store.put_owned(&[1, number], vec![number; 1 << 20]));
+    store.commit().unwrap();
+    assert!(store.has_logged());
+}
+
+#[test]
 fn a_record_that_a_power_cut_has_torn_is_dropped_whole() {
     for block in [4, 5] {
         let machine = Machine::new();

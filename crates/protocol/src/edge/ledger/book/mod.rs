@@ -48,7 +48,7 @@ use crate::{
     stored,
 };
 use marks::Marks;
-use pending_log::PendingLog;
+use pending_log::{Held, PendingLog};
 use slice::{RecentSlices, Slice};
 use totals::Totals;
 
@@ -475,14 +475,16 @@ impl Book {
         io: &mut Io,
     ) -> Vec<BatchId> {
         let may_fold = self.has_past() && self.is_settled() && !self.must_readmit;
-        if !may_fold || pending.get(id).is_none() {
-            return Vec::new();
-        }
-        let (group, partner) = (pending.with_twins(id), self.sole_witness());
-        let is_agreed = group.iter().filter_map(|&id| pending.get(id)).all(|held| {
+        let partner = self.sole_witness();
+        let is_agreed = |held: &Held| {
             held.counted_by.len() == self.mates.len()
                 || partner.is_some_and(|partner| held.counted_by.contains(&partner))
-        });
+        };
+        if !may_fold || pending.get(id).is_none_or(|it| !it.counted.is_empty() && !is_agreed(it)) {
+            return Vec::new();
+        }
+        let group = pending.with_twins(id);
+        let is_agreed = group.iter().filter_map(|&id| pending.get(id)).all(is_agreed);
         let mut folded = Vec::new();
         for id in group {
             if let Some(held) =
