@@ -49,8 +49,12 @@ impl Tree {
         }
     }
 
+    pub fn has_kept(&self) -> bool {
+        !self.kept.is_empty()
+    }
+
     pub fn merge_kept(&mut self) {
-        if self.kept.is_empty() {
+        if !self.has_kept() {
             return;
         }
         let mut kept = std::mem::take(&mut self.kept);
@@ -79,5 +83,71 @@ impl Tree {
             }));
         }
         self.count(node, beyond.into_iter());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use driftwood_flow::App;
+    use driftwood_lattice::Lane;
+    use proptest::{collection::vec, prelude::*};
+
+    use super::{super::Cells, *};
+    use crate::{Cell, EdgeId, Layout, MemoryStorage, Tuning, cell::CellList};
+
+    /// The tree of edge 0 among 300, and a cell.
+    fn open(disk: &mut MemoryStorage) -> (Tree, Cell) {
+        let app = App::from_sql("CREATE TABLE c (k INT PRIMARY KEY, n COUNTER);").unwrap();
+        let cell = Cell { tally: app.find("c").unwrap(), lane: Lane::Up, key: 7.into() };
+        let (cells, layout) = (Cells::new(Arc::new(app), 0), Layout::for_edges(300));
+        (Tree::open(cells, &layout, EdgeId(0), Tuning::default(), disk).unwrap(), cell)
+    }
+
+    fn entries(cell: &Cell, total: u64) -> Entries {
+        let mut cells = CellList::default();
+        cells.push(cell);
+        Entries::listed(&cells, &[total])
+    }
+
+    #[test]
+    fn kept_totals_wait_and_outlive_a_restart_and_the_log() {
+        for empties_log in [false, true] {
+            let disk = &mut MemoryStorage::default();
+            let (mut tree, cell) = open(disk);
+            tree.keep((LedgerId(1).into(), entries(&cell, 5)), 0, disk);
+            assert_eq!(tree.total(&cell), 0);
+            if empties_log {
+                tree.empty_log(disk);
+            }
+            assert_eq!(open(disk).0.total(&cell), 5);
+            tree.settle(disk);
+            assert_eq!(tree.total(&cell), 5);
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+
+        #[test]
+        fn totals_are_worked_out_as_they_would_climb(
+            heard in vec((any::<prop::sample::Index>(), 0..50_u64), 0..12),
+            counted in 0..50_u64,
+        ) {
+            let (disk, ledger) = (&mut MemoryStorage::default(), LedgerId(0));
+            let (mut tree, cell) = open(disk);
+            let slot = tree.cells.slot_of(cell.clone()).unwrap();
+            let nodes = Vec::from_iter(tree.places.keys().copied());
+            for (node, total) in heard {
+                tree.hear(&[(*node.get(&nodes), entries(&cell, total))], disk);
+            }
+            let path = Vec::from_iter(tree.shape.above(ledger));
+            let work_out = |&node| tree.totals_if_counted((ledger, node), &[slot], vec![counted]);
+            let worked_out = Vec::from_iter(path.iter().map(work_out));
+            tree.count(ledger.into(), [(slot, counted)].into_iter());
+            let climbed = path.iter().map(|&node| Some(tree.totals_of(node, &[slot])));
+            prop_assert_eq!(worked_out, Vec::from_iter(climbed));
+        }
     }
 }
