@@ -100,7 +100,7 @@ fn a_backlog_of_some_seconds_stays_in_the_log_and_a_longer_one_does_not() {
         drop(store);
         let database_bytes = machine.path("edge/driftwood.db").metadata().unwrap().len();
         assert_eq!(database_bytes < 1 << 20, stays);
-        assert_eq!(contents(&mut machine.open("edge"), &[1]).len(), backlog_mb.into());
+        assert_eq!(contents(&mut machine.open("edge"), &[1]).len(), usize::from(backlog_mb));
     }
 }
 
