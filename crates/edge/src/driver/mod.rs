@@ -277,6 +277,7 @@ impl Driver {
             events.is_ticking.store(is_ticking, Ordering::Relaxed);
             let tick = if has_many_links { pace::TICK_AMONG_MANY } else { pace::TICK };
             pace.plan_tick(began, (is_ticking && !has_more).then_some(tick));
+            events.ticks.note_tick(began, pace.pause(began));
         }
         metrics.group_events.observe(count.into());
         (began, ControlFlow::Continue(()))
