@@ -6,7 +6,7 @@
 //! a loop cannot wait, so its request starts a turn at once, here and at the edges that it waits for.
 //!
 //! In a crowd of devices, groups and their copies wait for the next [tick](crate::ticks) instead. A turn
-//! that a server starts in between leaves them, unless it must commit and can take the tick's place.
+//! that a server starts in between leaves them, unless it must commit and can end a long tick.
 //!
 //! Invariant: pacing delays an event by at most [`GAP`], or a tick, and a lone one not at
 //! all. Only a disk that is very slow makes a turn [`linger`] besides.
@@ -77,8 +77,10 @@ impl Pace {
 
     /// Whether a group may go in a turn that has begun. It goes early if the turn `has_to_commit` anyway.
     pub fn is_due(&self, now: Instant, has_to_commit: bool) -> bool {
-        let gap = self.tick.as_ref().map_or(GAP, |tick| tick.end - tick.start);
-        self.pause(now) <= if has_to_commit { gap / 2 } else { Duration::ZERO }
+        // No tick gets shorter than the usual one, before which new connections are timed to come in.
+        let early =
+            self.tick.as_ref().map_or(GAP / 2, |it| (it.end - it.start).saturating_sub(TICK));
+        self.pause(now) <= if has_to_commit { early } else { Duration::ZERO }
     }
 
     /// How long to gather events before the next turn.
@@ -166,15 +168,23 @@ mod tests {
     }
 
     #[test]
-    fn in_a_crowd_a_group_waits_for_the_tick_or_for_a_commit_in_its_second_half() {
+    fn in_a_crowd_a_group_waits_for_the_tick_even_if_a_turn_must_commit_sooner() {
         let now = Instant::now();
         let mut pace = Pace::new(now);
         pace.plan_tick(now, Some(TICK));
         assert_eq!(pace.pause(now), TICK);
-        assert!(!pace.is_due(now + TICK * 3 / 8, true) && pace.is_due(now + TICK / 2, true));
-        assert!(!pace.is_due(now + TICK * 7 / 8, false) && pace.is_due(now + TICK, false));
+        assert!(!pace.is_due(now + TICK * 7 / 8, true) && pace.is_due(now + TICK, false));
         pace.plan_tick(now + TICK, None);
         assert_eq!(pace.pause(now + TICK), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_turn_that_must_commit_ends_a_long_tick_once_that_is_as_long_as_the_usual_one() {
+        let now = Instant::now();
+        let mut pace = Pace::new(now);
+        pace.plan_tick(now, Some(TICK_AMONG_MANY));
+        assert!(!pace.is_due(now + TICK * 7 / 8, true) && !pace.is_due(now + TICK, false));
+        assert!(pace.is_due(now + TICK, true) && pace.is_due(now + TICK_AMONG_MANY, false));
     }
 
     #[test]
