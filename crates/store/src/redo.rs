@@ -33,8 +33,10 @@ const LITTLE_DIVISOR: usize = 16;
 const LOGGED_BYTES_MAX: usize = 24 << 20;
 /// With less room than this left, the next commit goes to the database. That is known before it begins.
 const SPARE_BYTES: usize = 1 << 20;
-/// The file grows by this many zeros at a time, since a sync is cheap only if it allocates nothing.
+/// The file grows by multiples of this many zeros, since a sync is cheap only if it allocates nothing.
 const GROWTH_BYTES: usize = 256 << 10;
+/// Beyond twice this it grows by this much, since a storm's records would each need a step, and its sync.
+const LONG_GROWTH_BYTES: usize = 4 * GROWTH_BYTES;
 /// The room for the next record is given back if one has needed more than this.
 const RECORD_ROOM_BYTES: usize = 1 << 20;
 /// The last bytes of the file, and of each earlier length of it until records take their place.
@@ -153,9 +155,10 @@ impl RedoLog {
 
     fn grow_to(&mut self, bytes: usize) -> io::Result<()> {
         if bytes > self.file_bytes {
-            let file_bytes = bytes.next_multiple_of(GROWTH_BYTES);
-            let zeros = vec![0; file_bytes - self.file_bytes - END_MARK.len()];
-            let filling = [&zeros, END_MARK].concat();
+            let step = if bytes > 2 * LONG_GROWTH_BYTES { LONG_GROWTH_BYTES } else { GROWTH_BYTES };
+            let file_bytes = bytes.next_multiple_of(step);
+            let mut filling = vec![0; file_bytes - self.file_bytes];
+            filling[file_bytes - self.file_bytes - END_MARK.len()..].copy_from_slice(END_MARK);
             self.write(self.file_bytes, &filling)?;
             self.file_bytes = file_bytes;
             self.is_roomy = folder::free_bytes(&self.folder) >= ROOMY_BYTES;
