@@ -123,8 +123,12 @@ impl Feed {
 
     /// The large value with this name, if a row uses it.
     pub fn value(&self, name: Dot) -> Option<&Value> {
-        let actor = self.codebook.find_actor(name.actor)?;
-        self.values.named(NumberedDot { actor, seq: name.seq })
+        self.values.named(self.find(name)?)
+    }
+
+    /// The dot with its actor's number, if that has one.
+    pub fn find(&self, Dot { actor, seq }: Dot) -> Option<NumberedDot> {
+        Some(NumberedDot { actor: self.codebook.find_actor(actor)?, seq })
     }
 
     /// Whether it is time for [`Self::tidy`].
@@ -301,7 +305,7 @@ fn bound_digest(bound: &(RelationId, Key), level: Level) -> u64 {
 
 /// The dot of a new row that came last: one that was not there `before`. Dots carry no time, so
 /// among those it goes by how far along its actor's sequence each one is.
-fn newest(support: &[Dot], before: &DotSet, seen: &DotSet) -> Dot {
+pub(super) fn newest(support: &[Dot], before: &DotSet, seen: &DotSet) -> Dot {
     let of_actor = |dots: &[Dot]| {
         let last_seq = seen.last_seq(dots[0].actor);
         // The later of an actor's dots is further along.
