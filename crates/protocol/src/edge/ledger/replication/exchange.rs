@@ -168,11 +168,7 @@ impl Ledgers {
             self.receipts.owe_answer(from, id);
             return None;
         }
-        Some(Holding {
-            in_doubt,
-            totals,
-            ..self.holding(from, id, self.standing(id, forked), tree, io)
-        })
+        Some(Holding { in_doubt, totals, ..self.holding(from, id, forked, tree, io) })
     }
 
     /// Whether a batch, or its effect, is on this disk.
@@ -188,10 +184,11 @@ impl Ledgers {
         &self,
         from: EdgeId,
         id: BatchId,
-        standing: Option<Standing>,
+        forked: bool,
         tree: &Tree,
         io: &mut Io,
     ) -> Holding {
+        let standing = self.standing(id, forked);
         let is_counted = standing.is_some_and(|standing| standing.applied.run().covers(id.run()));
         let (is_folded, on_disk) = (self.has_folded(id), self.has(id));
         // The export needs the body, so whoever has only named the batch must send it before letting go.

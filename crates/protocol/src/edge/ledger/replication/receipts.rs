@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use crate::{
-    EdgeId, Standing,
+    EdgeId,
     batch::BatchId,
     edge::{
         Io,
@@ -62,12 +62,6 @@ impl Receipts {
 }
 
 impl Ledgers {
-    /// A mate reads only the span. The rest is for devices, and would take a hash and a search among all marks.
-    fn standing_for_mate(&self, id: BatchId) -> Option<Standing> {
-        let applied = self.books.get(&id.ledger)?.applied_below(id.writer, id.last);
-        Some(Standing { applied, ..Standing::default() })
-    }
-
     /// This turn's receipts. A mate that could not fold on one is only told that the batch is held.
     pub(super) fn make_receipts(&mut self, tree: &Tree, io: &mut Io) -> Vec<(EdgeId, Message)> {
         let mut messages = Vec::new();
@@ -78,8 +72,8 @@ impl Ledgers {
             let mut holdings = Vec::with_capacity(due.len());
             for Due { id, reason } in due {
                 let is_asked = reason == Reason::Asked;
-                let holding = || self.holding(mate, id, self.standing_for_mate(id), tree, io);
-                match (is_asked || takes_receipts).then(holding) {
+                match (is_asked || takes_receipts).then(|| self.holding(mate, id, false, tree, io))
+                {
                     Some(holding) if is_asked || holding.is_evidence => holdings.push(holding),
                     _ if reason == Reason::Offered => {}
                     _ => self.offers.entry(mate).or_default().push(Offered::Held(id)),
