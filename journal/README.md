@@ -77,6 +77,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [what-the-return-gained](what-the-return-gained.md): the return against the release, and where its CPU still goes
 - [turns-of-a-return](turns-of-a-return.md): the turns, commits and stalls of the core, and designs that would save some
 - [what-a-batch-costs](what-a-batch-costs.md): receipts in place of questions, batches that stay out of SQLite, and why keepers still speak of each batch
+- [a-batch-among-many](a-batch-among-many.md): longer ticks, a roamer's totals that wait for the round, and a backlog that stays in the log
 - [redo-log](redo-log.md): a log in front of SQLite, and one wait for a group of syncs in place of three
 - [download-bytes](download-bytes.md), [packs](packs.md), [shared-segments](shared-segments.md), [view-or-inputs](view-or-inputs.md): the download
 - [phone](phone.md): a real phone's time, memory and disk

@@ -1,5 +1,7 @@
 # A redo log in front of SQLite, and turns that follow a group
 
+**Partly overturned** by [a-batch-among-many.md](a-batch-among-many.md): when the log is used, and how long it gets.
+
 ## The problem
 
 A return waited for three turns, each up to 40 ms away, and a roamer for five. Shorter gaps cost a third of the throughput, since every turn paid for a commit of SQLite.

@@ -1,5 +1,7 @@
 # Ticks
 
+**Partly overturned** by [a-batch-among-many.md](a-batch-among-many.md): the length of a tick among many edges.
+
 **Partly overturns** [redo-log.md](redo-log.md), which chose the short wait.
 
 ## The problem
