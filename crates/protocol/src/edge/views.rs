@@ -101,7 +101,7 @@ impl Views {
     ) -> Option<Output> {
         let is_new_round = std::mem::take(&mut self.is_new_round);
         let shows_lone = std::mem::take(&mut self.has_reader)
-            || self.waiting_cells(ledgers) <= self.prompt_cells && !tree.has_kept();
+            || self.waiting_cells(ledgers) <= self.prompt_cells;
         // An edit can set an alarm that some device's unshown batch has passed already.
         let new_alarms = edits.safe.replica_mut().take_new_alarms();
         let shows_all = shows_lone || self.show_at <= now || new_alarms.is_none();

@@ -255,6 +255,9 @@ fn a_roamers_list_reflects_its_own_batch_though_the_carrier_puts_off_most_totals
         world.sync(phone, D)?;
         world.write_over_http(B, "impressions", TallyOp::Add(7))?;
         world.run_for(2000 + phase_ms)?;
+        // A carrier that has nothing else to show merges them all at once.
+        let write = world.tally_write((relation("impressions"), 1, TallyOp::Add(1)));
+        world.write_at(E, write, false);
         world.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(3)))?;
         world.phones[phone].synced_from = None;
         world.sync(phone, D)?;

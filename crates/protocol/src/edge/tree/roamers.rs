@@ -49,12 +49,8 @@ impl Tree {
         }
     }
 
-    pub fn has_kept(&self) -> bool {
-        !self.kept.is_empty()
-    }
-
     pub fn merge_kept(&mut self) {
-        if !self.has_kept() {
+        if self.kept.is_empty() {
             return;
         }
         let mut kept = std::mem::take(&mut self.kept);
