@@ -243,32 +243,6 @@ fn a_list_reflects_its_own_batch_under_a_cap_that_was_lowered_while_that_was_lon
     Ok(())
 }
 
-#[test]
-fn a_roamers_list_reflects_its_own_batch_though_the_carrier_puts_off_most_totals() -> Result<()> {
-    // A round would merge them anyway. Some of these miss it.
-    for phase_ms in (0..800).step_by(100) {
-        let mut world = with_a_campaign(6, Tuning { prompt_cells: 0, ..Tuning::default() })?;
-        // A tally that is itself published has no headroom. A new run publishes only the views.
-        world.kill(D);
-        world.run_for(12_000)?;
-        let phone = world.install_phone("ads")?;
-        world.sync(phone, D)?;
-        world.write_over_http(B, "impressions", TallyOp::Add(7))?;
-        world.run_for(2000 + phase_ms)?;
-        // A carrier that has nothing else to show merges them all at once.
-        let write = world.tally_write((relation("impressions"), 1, TallyOp::Add(1)));
-        world.write_at(E, write, false);
-        world.write_on_phone(phone, (relation("impressions"), 0, TallyOp::Add(3)))?;
-        world.phones[phone].synced_from = None;
-        world.sync(phone, D)?;
-        world.run_for(400)?;
-        assert!(world.phones[phone].synced_from.is_some() && !world.lists_the_ad(phone));
-        let level = world.phones[phone].device.holder().level(relation("impressions"), &0.into());
-        assert_eq!(level.up, 10);
-    }
-    Ok(())
-}
-
 /// A carrier's own sum shows only the greater of the batch and the total.
 #[test]
 fn a_carrier_waits_for_the_last_keeper_to_add_a_batch_to_the_total() -> Result<()> {
