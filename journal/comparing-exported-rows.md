@@ -11,13 +11,15 @@
 | Compare digests of whole tables now and then | Needs no notes, but passes over every row on the core's thread. |
 | **Note every written key, and read it from an edge that has the edits of all** | Chosen. |
 
-**Not behind.** After a commit the exporter asks every edge which edits it has. Each exported write was folded, so some edge has its edit. An edge that has the union therefore has every write up to that commit. While writes go on no edge may have the newest union, so the one before it serves too.
+**Not behind.** After a commit the exporter asks every edge which edits it has. Each exported write was folded, so some edge has its edit. An edge that has the union therefore has every write up to that commit, unless edits were lost meanwhile. While writes go on no edge may have the newest union, so the one before it serves too.
+
+**Nothing lost.** The first design forgot that, and [gave up only copies](bugs/export-gave-up-its-only-copy.md). The states cannot tell a lost write from one that an old edge has dropped, and a spooled write has no dot. But a loss takes an edge that stops. So a note has the key's first commit too, and the edge's state replaces the key's own only if one exporter has seen every edge keep its run since before that. Otherwise they are merged, and a key that stays ahead keeps a note, so that its next write gives up nothing either.
 
 **Not ahead.** The edge may have writes that are still on their way through the spools. A difference is taken only if it is the same after a whole pass, with no write to that key between. So a call's rows and adds still show together.
 
-**A take-over** reads the tables as before, and once more under that proof. It notes the keys that differ, which also mends what an earlier exporter has left. It does not on a cluster that was restored with no take-over, where the destination may have the only copy.
+**A take-over** reads the tables as before, and once more under that proof. It only merges, since the destination may have the only copy of a row. So what an earlier exporter has kept wrongly stays.
 
-The notes are rows of `driftwood_export_rows` under the complement of the table's id. A new table would need grants for backups and spares, and followers would have to learn its name.
+The notes are rows of `driftwood_export_rows` under the complement of the table's id. A new table would need grants for backups and spares, and followers would have to learn its name. A role that may not delete there empties its notes instead, and each pass then scans them.
 
 ## Checked
 

@@ -73,6 +73,8 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [A lone edge took any missing witness for a reboot](erased-witness-taken-for-a-reboot.md)
 - [A command's exit status followed its output, and not its effect](exit-status-followed-the-output.md)
 - [A balance of zero, and an empty table, did not survive an export and an import](export-and-import-differ.md)
+- [The export gave up its only copy of a row](export-gave-up-its-only-copy.md)
+- [The export lost track of rival files' columns](export-lost-track-of-rival-columns.md)
 - [The export did not notice a lost commit, and did not always wait for a standby](export-missed-a-lost-commit.md)
 - [Export misses a phone's write after a seal](export-misses-a-phones-write-after-a-seal.md)
 - [`export --once` succeeded before all was exported](export-once-ended-early.md)
@@ -202,6 +204,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Repairs and new edges waited where nothing forced them to](repairs-waited-for-nothing.md)
 - [A repeated replace later evicted the new machine](repeated-replace-later-evicts-the-new-machine.md)
 - [A replaced machine's saved writes were shut out, and its advice lost them](replaced-machines-writes.md)
+- [A report of a gap blocked an earlier receiver's queue](report-of-a-gap-blocked-an-earlier-receiver.md)
 - [A phone was told "current" without counts that its edge had called safe](resent-batch-holds-back-a-safe-one.md)
 - [A stamp that was sent again was free, whatever keys were under it](resent-stamp.md)
 - [A phone could be reset while a retired edge still held what it had been shown](reset-without-a-retired-edge.md)

@@ -18,6 +18,12 @@ pub struct Declarations {
     columns: BTreeMap<String, (String, u32)>,
     /// The ids of those that have no default, and without which a row is not shown.
     required: Option<BTreeSet<u32>>,
+    /// Those that the file lacks. They are not written meanwhile, so they are filled in again if they come back.
+    #[serde(default)]
+    stale: BTreeSet<String>,
+    /// The name under which a column waits while one of another type has its own, by that name and its type.
+    #[serde(default)]
+    aside: BTreeMap<String, BTreeMap<String, String>>,
 }
 
 impl Declarations {
@@ -31,6 +37,9 @@ impl Declarations {
         let relation = &table.relation;
         let mut is_new =
             Vec::from_iter(relation.columns.iter().map(|it| given.insert(it.name.clone())));
+        let is_lacking = |name: &&String| relation.columns.iter().all(|it| it.name != **name);
+        let stale =
+            std::mem::replace(&mut self.stale, given.iter().filter(is_lacking).cloned().collect());
         let (mut required, mut is_redeclared) = (BTreeSet::new(), vec![false; is_new.len()]);
         for (at, id) in (relation.key_len..).zip(relation.column_ids()) {
             let Column { name, ty, nullable, default, .. } = &relation.columns[at];
@@ -40,12 +49,22 @@ impl Declarations {
                 continue;
             };
             is_redeclared[at] = old_id != id.0;
-            is_new[at] |= is_redeclared[at];
+            is_new[at] |= is_redeclared[at] || stale.contains(name);
             if old_ty != ty.to_string() {
                 let aside = format!("{name:.50}_{:08x}", rand::random::<u32>());
-                let table = &relation.name;
-                transaction
-                    .run(&format!("ALTER TABLE \"{table}\" RENAME \"{name}\" TO \"{aside}\""))?;
+                let rename = |from: &str, to: &str| {
+                    format!("ALTER TABLE \"{}\" RENAME \"{from}\" TO \"{to}\"", relation.name)
+                };
+                transaction.run(&rename(name, &aside))?;
+                let by_type = self.aside.entry(name.clone()).or_default();
+                if let Some(earlier) = by_type.remove(&ty.to_string()) {
+                    given.remove(&earlier);
+                    // Somebody may have dropped it.
+                    if transaction.has_column(relation, &earlier)? {
+                        transaction.run(&rename(&earlier, name))?;
+                    }
+                }
+                by_type.insert(old_ty, aside.clone());
                 given.insert(aside);
             }
         }

@@ -2,14 +2,17 @@
 //!
 //! A spool has only writes. Beside programs of `cd8b256e` the result of a merge depends on its order, so what the
 //! destination has merged is provisional, and the key is *unchecked*. Between two [passes](super::passes) over the
-//! spools, those keys are read from an edge that has every edit which any edge had. Such an edge cannot be behind the
-//! destination. It may be ahead, so its state is taken only if a whole pass has brought no write to that key.
+//! spools, those keys are read from an edge that has every edit which any edge had. Such an edge may be ahead of the
+//! destination, so its state is taken only if a whole pass has brought no write to that key.
+//!
+//! It can be behind only if edits were lost, which takes an edge that stops. So a write is given up only if this exporter
+//! has seen every edge run since before its commit. Otherwise the destination only gains what it lacks.
 //!
 //! Invariant: no clock decides, and nothing is compared while an edge is silent or cut off.
 //! Cost: one request to each edge, and one more read of each row that was written.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     hash::{BuildHasher, RandomState},
     sync::{Arc, mpsc},
     thread,
@@ -22,7 +25,13 @@ use driftwood_client::{Client, Error, Profile};
 use driftwood_flow::{Key, RelationId};
 use driftwood_protocol::export::{RowsPage, RowsRequest};
 
-use super::{reload, rows::Difference, schema::Schema, sink::Sink};
+use super::{
+    drainer::Fetched,
+    reload,
+    rows::{Difference, Span},
+    schema::Schema,
+    sink::Sink,
+};
 
 #[derive(Default)]
 pub struct Comparison {
@@ -35,6 +44,10 @@ pub struct Comparison {
     hasher: RandomState,
     /// The destination's latest commit when no key was left to check.
     agreed_at: Option<u64>,
+    /// Each edge's run at its last page.
+    runs: BTreeMap<u16, u64>,
+    /// See [`Span::doubted`]. `None` if the destination has yet to be asked for it.
+    doubted: Option<u64>,
 }
 
 /// All the edits that any edge had, some time after a commit of the destination.
@@ -57,8 +70,23 @@ pub enum Verdict {
 }
 
 impl Comparison {
-    pub fn new(patience: Duration) -> Self {
-        Self { patience, ..Self::default() }
+    /// `commit` is the destination's latest.
+    pub fn new(patience: Duration, commit: u64) -> Self {
+        Self { patience, doubted: Some(commit), ..Self::default() }
+    }
+
+    /// Takes note of whether the edge may have stopped before this page.
+    pub fn watch(&mut self, fetched: &Fetched) {
+        let run = fetched.page.receipt.run;
+        let earlier = (!fetched.is_claim).then(|| self.runs.insert(fetched.seat, run)).flatten();
+        if fetched.was_away || earlier.is_some_and(|it| it != run) {
+            self.doubt();
+        }
+    }
+
+    /// The edges may have lost any write that is exported so far.
+    pub fn doubt(&mut self) {
+        self.doubted = None;
     }
 
     /// Call it after a pass that began after the last call. `commit` is the destination's latest.
@@ -70,6 +98,10 @@ impl Comparison {
         schema: &Schema,
     ) -> Result<Verdict> {
         let Some(table) = schema.device_tables().next() else { return Ok(Verdict::Agreed) };
+        let doubted = match self.doubted {
+            Some(doubted) => doubted,
+            None => *self.doubted.insert(sink.destination()?.commits),
+        };
         if self.agreed_at == Some(commit) || !sink.has_unchecked_rows(schema)? {
             self.agreed_at = Some(commit);
             return Ok(Verdict::Agreed);
@@ -85,7 +117,7 @@ impl Comparison {
         let Some((place, horizon)) = horizons.into_iter().flatten().find_map(with_edge) else {
             return Ok(Verdict::Apart);
         };
-        match self.read(&mut answers[place].0, &horizon, sink, schema) {
+        match self.read(&mut answers[place].0, &horizon, doubted, sink, schema) {
             Err(error) if error.is::<Error>() => Ok(Verdict::Unanswered),
             verdict => verdict,
         }
@@ -95,6 +127,7 @@ impl Comparison {
         &mut self,
         client: &mut Client,
         horizon: &Horizon,
+        doubted: u64,
         sink: &mut Sink,
         schema: &Schema,
     ) -> Result<Verdict> {
@@ -102,7 +135,7 @@ impl Comparison {
         {
             return Ok(Verdict::Apart);
         }
-        let mut differences = HashSet::new();
+        let (span, mut differences) = (Span { doubted, horizon: horizon.commit }, HashSet::new());
         for id in schema.device_tables() {
             let mut after = Vec::new();
             while let stored = sink.with_rows(schema, id, |it, db| it.unchecked(&after, db))?
@@ -119,7 +152,7 @@ impl Comparison {
                 let hash = |it: &Difference| self.hasher.hash_one((id, it));
                 let has_lasted = |it: &Difference| self.differences.contains(&hash(it));
                 let left = sink.with_rows(schema, id, |table, transaction| {
-                    table.check(&states, horizon.commit, has_lasted, transaction)
+                    table.check(&states, span, has_lasted, transaction)
                 })?;
                 differences.extend(left.iter().map(hash));
             }

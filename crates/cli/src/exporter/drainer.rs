@@ -28,6 +28,8 @@ pub struct Fetched {
     pub asked_at: Instant,
     /// It was asked for with generation 0, and so is empty whatever the spool holds.
     pub is_claim: bool,
+    /// The request before it has failed.
+    pub was_away: bool,
     /// If that has changed. It is fetched after the page, so its files have all the page's tallies.
     pub source: Option<ExportSource>,
     committed: Sender<Destination>,
@@ -104,13 +106,22 @@ impl Worker {
             let page = Page::decode(&client.drain(&self.request.encode())?)?;
             let is_news = charter_digest.replace(page.charter_digest) != Some(page.charter_digest);
             let source = is_news.then(|| client.export_source()).transpose()?;
-            if std::mem::take(&mut self.is_failing) {
+            let was_away = std::mem::take(&mut self.is_failing);
+            if was_away {
                 eprintln!("Edge {} is drained again.", self.seat);
             }
             let (receipt, has_more) = (page.receipt.clone(), page.has_more);
             let (seat, is_claim) = (self.seat, self.request.destination.generation == 0);
             let (committed, commit) = mpsc::channel();
-            _ = self.pages.send(Fetched { seat, page, asked_at, is_claim, source, committed });
+            _ = self.pages.send(Fetched {
+                seat,
+                page,
+                asked_at,
+                is_claim,
+                was_away,
+                source,
+                committed,
+            });
             let Ok(destination) = commit.recv() else { break };
             self.request = match is_claim {
                 true => first_request(destination),

@@ -204,18 +204,16 @@ impl Transaction for rusqlite::Transaction<'_> {
         Ok(())
     }
 
-    /// SQLite cannot alter a column, so a copy takes its place.
+    fn has_column(&mut self, table: &Relation, column: &str) -> Result<bool> {
+        Ok(self.column_exists(None, table.name.as_str(), column)?)
+    }
+
     fn allow_null(&mut self, table: &Relation, column: &str) -> Result<()> {
-        let query = "SELECT type FROM pragma_table_info(?) WHERE name = ? AND \"notnull\"";
-        let ty = self.query_row(query, (&table.name, column), |row| row.get::<_, String>(0));
-        let Some(ty) = ty.optional()? else { return Ok(()) };
-        let table = &table.name;
-        Ok(self.execute_batch(&format!(
-            r#"ALTER TABLE "{table}" ADD "the copy" {ty};
-            UPDATE "{table}" SET "the copy" = "{column}";
-            ALTER TABLE "{table}" DROP "{column}";
-            ALTER TABLE "{table}" RENAME "the copy" TO "{column}";"#
-        ))?)
+        match self.has_column(table, column)? {
+            true => self
+                .run(&format!("ALTER TABLE \"{}\" ALTER \"{column}\" DROP NOT NULL", table.name)),
+            false => Ok(()),
+        }
     }
 
     fn update_rows(&mut self, table: &Relation, rows: &[Row]) -> Result<Vec<usize>> {
@@ -228,9 +226,10 @@ impl Transaction for rusqlite::Transaction<'_> {
     }
 
     fn row_keys(&mut self, section: Section, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>> {
-        let mut select = self.prepare(
-            "SELECT key FROM driftwood_export_rows WHERE tally = ? AND key > ? ORDER BY key LIMIT ?",
-        )?;
+        let mut select = self.prepare(&format!(
+            "SELECT key FROM driftwood_export_rows WHERE tally = ? AND key > ? AND {} ORDER BY key LIMIT ?",
+            rows::IS_LISTED
+        ))?;
         select.query_and_then((section.0, after, limit as i64), |row| Ok(row.get(0)?))?.collect()
     }
 

@@ -136,11 +136,10 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
         destination,
         claimed,
         schema,
-        comparison: Comparison::new(if options.once {
-            connection.patience.max(SURVEY_MAX)
-        } else {
-            SURVEY_MAX
-        }),
+        comparison: Comparison::new(
+            if options.once { connection.patience.max(SURVEY_MAX) } else { SURVEY_MAX },
+            destination.commits,
+        ),
         revision: 0,
         drainers,
         pages,
@@ -149,7 +148,7 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
     };
     let patience = if options.once { connection.patience } else { Duration::MAX };
     let (mut pass, mut first_compared_at) = (Pass::new(patience), None);
-    exporter.learn(source)?;
+    exporter.learn(None, source)?;
     exporter.sink.retry_refused(&exporter.schema)?;
     let (mut heard_at, mut retry_at) = (Instant::now(), Instant::now());
     loop {
@@ -172,7 +171,7 @@ fn export(options: &Options, connection: &Connection) -> Result<()> {
         } else if !options.once && heard_at.elapsed() >= SILENCE_MAX {
             // Every edge that it knows may have retired. The drainers tell of those that fail.
             if let Ok(source) = first_source(connection, Duration::ZERO) {
-                exporter.learn(source)?;
+                exporter.learn(None, source)?;
             }
             heard_at = Instant::now();
         }
@@ -217,7 +216,10 @@ fn has_exports(source: &ExportSource) -> bool {
 impl Exporter<'_> {
     /// Once this has succeeded, the edges may drop the pages.
     fn take(&mut self, fetched: &mut [Fetched]) -> Result<()> {
-        fetched.iter_mut().filter_map(|it| it.source.take()).try_for_each(|it| self.learn(it))?;
+        for it in &mut *fetched {
+            self.comparison.watch(it);
+            it.source.take().map_or(Ok(()), |source| self.learn(Some(it.seat), source))?;
+        }
         // While it takes over, an edge that was asked with generation 0 still names the other destination.
         let is_refused = |it: &Fetched| {
             it.page.destination.id != self.destination.id
@@ -331,21 +333,26 @@ impl Exporter<'_> {
     /// Follows new SQL files, and edges that have come, gone or moved.
     fn learn(
         &mut self,
+        seat: Option<u16>,
         ExportSource { revision, edges, files, cluster }: ExportSource,
     ) -> Result<()> {
         anyhow::ensure!(cluster == self.sink.cluster, "another cluster now has these addresses");
-        if self.schema.learn(files)? {
-            self.sink.make_tables(&self.schema)?;
-        }
         if revision >= self.revision {
             self.revision = revision;
+            let count = self.drainers.len();
             self.drainers.retain(|seat, drainer| edges.get(seat) == Some(&drainer.url));
+            if self.drainers.len() < count {
+                self.comparison.doubt();
+            }
             let pause = if self.options.once { PAUSE_IF_ONCE } else { PAUSE };
             for (seat, url) in edges {
                 let (access, pages) = (&self.connection.access, &self.pages);
                 let start = || Drainer::start(seat, url, access, self.destination, pause, pages);
                 self.drainers.entry(seat).or_insert_with(start);
             }
+        }
+        if self.schema.learn(seat, files, &Vec::from_iter(self.drainers.keys().copied()))? {
+            self.sink.make_tables(&self.schema)?;
         }
         Ok(())
     }

@@ -202,6 +202,11 @@ impl Transaction for Connection {
         self.batch_execute(&String::from_iter(table.columns.iter().filter(is_lacking).map(add)))
     }
 
+    fn has_column(&mut self, table: &Relation, column: &str) -> Result<bool> {
+        let query = "SELECT FROM pg_attribute WHERE attrelid = $1::text::regclass AND attname = $2";
+        Ok(self.query_opt(query, &[&format!("\"{}\"", table.name), &column])?.is_some())
+    }
+
     fn allow_null(&mut self, table: &Relation, column: &str) -> Result<()> {
         let (name, query) = (
             format!("\"{}\"", table.name),
@@ -240,7 +245,10 @@ impl Transaction for Connection {
     }
 
     fn row_keys(&mut self, section: Section, after: &[u8], limit: usize) -> Result<Vec<Vec<u8>>> {
-        let select = "SELECT key FROM driftwood_export_rows WHERE tally = $1 AND key > $2 ORDER BY key LIMIT $3";
+        let select = &format!(
+            "SELECT key FROM driftwood_export_rows WHERE tally = $1 AND key > $2 AND {} ORDER BY key LIMIT $3",
+            rows::IS_LISTED
+        );
         let rows = self.query(select, &[&section.0, &after, &(limit as i64)])?;
         rows.into_iter().map(|row| Ok(row.try_get(0)?)).collect()
     }
@@ -261,8 +269,15 @@ impl Transaction for Connection {
     }
 
     fn remove_row_states(&mut self, section: Section, keys: &[Vec<u8>]) -> Result<()> {
-        let delete = "DELETE FROM driftwood_export_rows WHERE tally = $1 AND key = ANY($2)";
-        self.execute(delete, &[&section.0, &keys]).map(drop)
+        // An exporter of `cd8b256e` needs no right to delete here. An empty note counts as none.
+        let may_delete = "SELECT has_table_privilege('driftwood_export_rows', 'DELETE')";
+        let remove = match self.query_one(may_delete, &[])?.try_get(0)? {
+            true => "DELETE FROM driftwood_export_rows WHERE tally = $1 AND key = ANY($2)",
+            false => {
+                "UPDATE driftwood_export_rows SET state = '' WHERE tally = $1 AND key = ANY($2)"
+            }
+        };
+        self.execute(remove, &[&section.0, &keys]).map(drop)
     }
 
     fn put_rows(&mut self, table: &Relation, outcomes: &[Outcome]) -> Result<()> {

@@ -15,7 +15,7 @@ use driftwood_client::Client;
 use driftwood_flow::RelationId;
 use driftwood_protocol::export::{RowsPage, RowsRequest};
 
-use super::{rows::Past, schema::Schema, sink::Sink};
+use super::{schema::Schema, sink::Sink};
 
 /// What the pages so far have in common.
 struct Reading<'a> {
@@ -60,15 +60,16 @@ fn load(
         let states = page.states(table)?;
         let Some(last) = states.last() else { break (page.calendar, first) };
         request.after = Some(last.key.clone());
-        let keys = sink.reload(schema, table, first, |table, past, transaction| {
-            table.load(&states, past, transaction)
+        let keys = sink.reload(schema, table, first, |table, is_restored, transaction| {
+            table.load(&states, is_restored, transaction)
         })?;
         let Some(keys) = keys else { return Ok(false) };
         loaded.extend(keys);
     };
-    let done = sink.reload(schema, table, restoration, |table, past, transaction| match past {
-        Past::Undone => table.demote_others(&loaded, calendar, transaction),
-        Past::Shared { .. } | Past::Unknown => Ok(()),
-    });
+    let done =
+        sink.reload(schema, table, restoration, |table, is_restored, it| match is_restored {
+            true => table.demote_others(&loaded, calendar, it),
+            false => Ok(()),
+        });
     Ok(done?.is_some())
 }

@@ -17,6 +17,9 @@ pub const TABLE: &str = "driftwood_export_rows";
 pub const CREATE_TABLE: &str = "CREATE TABLE IF NOT EXISTS driftwood_export_rows (
     tally BIGINT, key BYTEA, state BYTEA NOT NULL, PRIMARY KEY (tally, key))";
 
+/// Leaves out each [`Note`] that has nothing to compare.
+pub const IS_LISTED: &str = "(tally >= 0 OR length(state) > 8)";
+
 /// Rows in one statement. Each may have 64 KB.
 const ROWS_MAX: usize = 2000;
 
@@ -27,15 +30,36 @@ const ASKED_BYTES_MAX: usize = 200 << 10;
 #[derive(Clone, Copy)]
 pub struct Section(pub i64);
 
-/// How the destination's states stand to those that a reload brings.
+/// The commits whose writes can be compared with an edge's rows.
 #[derive(Clone, Copy)]
-pub enum Past {
-    /// They are of one history. The destination is at this commit.
-    Shared { commit: u64 },
-    /// The cluster has been restored, and the export is being taken over.
-    Undone,
-    /// It has been restored at some time, so the destination may have the only copy of a row.
-    Unknown,
+pub struct Span {
+    /// The edges may have lost the writes up to this one, so the destination may have their only copy.
+    pub doubted: u64,
+    /// The edge has every later write up to this one.
+    pub horizon: u64,
+}
+
+/// The first and the last commit that have written a key since an edge had it alike.
+#[derive(Clone, Copy)]
+struct Note {
+    first: u64,
+    /// `None` if there is nothing to compare until the next write.
+    last: Option<u64>,
+}
+
+impl Note {
+    /// The destination has a write that an edge has lacked, and keeps it.
+    const AHEAD: Self = Self { first: 0, last: None };
+
+    fn encode(self) -> Vec<u8> {
+        [self.first].into_iter().chain(self.last).flat_map(u64::to_be_bytes).collect()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (first, rest) = bytes.split_first_chunk()?;
+        let last = rest.first_chunk().copied().map(u64::from_be_bytes);
+        Some(Self { first: u64::from_be_bytes(*first), last })
+    }
 }
 
 /// A key that is not as an edge has it.
@@ -69,7 +93,7 @@ impl Table {
         Section(self.id.0.into())
     }
 
-    /// Each key that has yet to be compared, with the last commit that has written it. Earlier releases ignore those.
+    /// Each key that has yet to be compared, with its [`Note`]. Earlier releases ignore those.
     fn checks(&self) -> Section {
         Section(!self.states().0)
     }
@@ -109,8 +133,21 @@ impl Table {
         commit: u64,
         transaction: &mut dyn Transaction,
     ) -> Result<()> {
-        let checks = keys.into_iter().map(|key| (key, commit.to_be_bytes().into()));
-        transaction.set_row_states(self.checks(), &Vec::from_iter(checks))
+        let notes = self.notes(&keys, transaction)?;
+        let noted = |key| {
+            let first = notes.get(&key).map_or(commit, |it: &Note| it.first);
+            (key, Note { first, last: Some(commit) }.encode())
+        };
+        transaction.set_row_states(self.checks(), &Vec::from_iter(keys.into_iter().map(noted)))
+    }
+
+    fn notes(
+        &self,
+        keys: &[Vec<u8>],
+        transaction: &mut dyn Transaction,
+    ) -> Result<BTreeMap<Vec<u8>, Note>> {
+        let stored = transaction.row_states(self.checks(), keys)?.into_iter();
+        Ok(stored.filter_map(|(key, note)| Some((key, Note::decode(&note)?))).collect())
     }
 
     /// The next keys that have yet to be compared, as many as one request can name.
@@ -127,64 +164,78 @@ impl Table {
         Ok(keys.into_iter().take_while(fits).collect())
     }
 
-    /// Compares keys with the `states` of an edge which has every write up to that `horizon` among the commits.
-    /// It takes the edge's state if the difference `has_lasted`, and returns the other differences.
+    /// Compares keys with an edge's `states`. It mends each difference that `has_lasted`, and returns the others.
+    /// The edge's state replaces the key's own, unless the edges may have lost a write of it. Then the two are merged.
     pub fn check(
         &self,
         states: &[RowWrite],
-        horizon: u64,
+        span: Span,
         has_lasted: impl Fn(&Difference) -> bool,
         transaction: &mut dyn Transaction,
     ) -> Result<Vec<Difference>> {
         let keys = stored_keys(states)?;
-        let commits = BTreeMap::from_iter(transaction.row_states(self.checks(), &keys)?);
+        let notes = self.notes(&keys, transaction)?;
         let before = BTreeMap::from_iter(transaction.row_states(self.states(), &keys)?);
-        let (mut checked, mut taken, mut left) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut checked, mut ahead, mut taken, mut left) = (vec![], vec![], vec![], vec![]);
         for (key, RowWrite { state: theirs, .. }) in keys.into_iter().zip(states) {
-            let commit = commits.get(&key).and_then(|it| it.first_chunk().copied());
-            let Some(commit) = commit.map(u64::from_be_bytes).filter(|&it| it <= horizon) else {
+            let Some(&Note { first, last: Some(commit) }) = notes.get(&key) else { continue };
+            if commit > span.horizon {
                 continue;
-            };
-            let own = before.get(&key).map(|it| decode(it)).transpose()?.unwrap_or_default();
+            }
             // Edges have no row of a closed day, and none that a restore has undone.
-            if !(theirs.is_unwritten() || theirs.is_update() || is_alike(&own, theirs)) {
+            if theirs.is_unwritten() || theirs.is_update() {
+                checked.push(key);
+                continue;
+            }
+            let own = before.get(&key).map(|it| decode(it)).transpose()?.unwrap_or_default();
+            let mut mended = theirs.clone();
+            if first <= span.doubted {
+                mended.clone_from(&own);
+                mended.absorb([theirs]);
+            }
+            if !is_alike(&own, &mended) {
                 let difference = Difference { theirs: (key.clone(), theirs.encode()), commit };
                 if !has_lasted(&difference) {
                     left.push(difference);
                     continue;
                 }
-                taken.push(difference.theirs);
+                taken.push((key.clone(), mended.encode()));
             }
-            checked.push(key);
+            match theirs.has(&mended) {
+                true => checked.push(key),
+                false => ahead.push((key, Note::AHEAD.encode())),
+            }
         }
         transaction.remove_row_states(self.checks(), &checked)?;
+        transaction.set_row_states(self.checks(), &ahead)?;
         transaction.set_row_states(self.states(), &taken)?;
         self.show(taken, transaction).map(|()| left)
     }
 
-    /// Takes in the edges' `states`, and returns their stored keys. If the `past` is undone, each replaces its
+    /// Takes in the edges' `states`, and returns their stored keys. If the cluster `is_restored`, each replaces its
     /// key's own. A row changes only by what the destination lacked.
     pub fn load(
         &self,
         states: &[RowWrite],
-        past: Past,
+        is_restored: bool,
         transaction: &mut dyn Transaction,
     ) -> Result<Vec<Vec<u8>>> {
         let keys = stored_keys(states)?;
+        let notes = self.notes(&keys, transaction)?;
         let before = BTreeMap::from_iter(transaction.row_states(self.states(), &keys)?);
-        let (mut stored, mut shown, mut differing) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut stored, mut shown, mut ahead) = (Vec::new(), Vec::new(), Vec::new());
         for (key, RowWrite { state: theirs, .. }) in keys.iter().zip(states) {
             let mut state = before.get(key).map(|it| decode(it)).transpose()?.unwrap_or_default();
             let is_news = !state.has(theirs);
             state.absorb([theirs]);
             shown.extend(is_news.then(|| (key.clone(), state.encode())));
-            differing.extend((!is_alike(&state, theirs)).then(|| key.clone()));
-            let kept = if matches!(past, Past::Undone) { theirs } else { &state };
+            let kept = if is_restored { theirs } else { &state };
             stored.push((key.clone(), kept.encode()));
+            if !theirs.has(kept) && !notes.contains_key(key) {
+                ahead.push((key.clone(), Note::AHEAD.encode()));
+            }
         }
-        if let Past::Shared { commit } = past {
-            self.leave_unchecked(differing, commit, transaction)?;
-        }
+        transaction.set_row_states(self.checks(), &ahead)?;
         transaction.set_row_states(self.states(), &stored)?;
         self.show(shown, transaction).map(|()| keys)
     }

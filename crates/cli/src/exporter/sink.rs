@@ -16,7 +16,7 @@ use super::{
     folder::Folder,
     history,
     postgresql::Postgresql,
-    rows::{self, Outcome, Past, Section, Stored},
+    rows::{self, Outcome, Section, Stored},
     schema::Schema,
 };
 
@@ -51,6 +51,7 @@ pub trait Transaction {
     fn count_refused(&mut self) -> Result<u64>;
     /// Makes [`rows::TABLE`] unless it exists, and adds to a device table the columns that it lacks.
     fn prepare_rows(&mut self, table: &Relation) -> Result<()>;
+    fn has_column(&mut self, table: &Relation, column: &str) -> Result<bool>;
     /// Lets a device table take rows without this column, if it has such a column.
     fn allow_null(&mut self, table: &Relation, column: &str) -> Result<()>;
     /// Sets the columns of `table` in those of `rows` that it has. Returns the places of any that it refuses.
@@ -183,21 +184,18 @@ impl Sink {
     }
 
     /// One step of a reload, from edges of this `restoration`. `None` if the reload is over.
+    /// The step is told whether this is the take-over after a restore.
     pub fn reload<T>(
         &mut self,
         schema: &Schema,
         table: RelationId,
         restoration: u64,
-        step: impl Fn(rows::Table, Past, &mut dyn Transaction) -> Result<T>,
+        step: impl Fn(rows::Table, bool, &mut dyn Transaction) -> Result<T>,
     ) -> Result<Option<T>> {
         self.transact(|state, transaction| {
             let table = state.table_of_rows(schema, table, transaction)?;
-            let past = match state.restoration == restoration {
-                true => Past::Shared { commit: state.destination.commits },
-                false if state.must_reload => Past::Undone,
-                false => Past::Unknown,
-            };
-            state.is_reload_due().then(|| step(table, past, transaction)).transpose()
+            let is_restored = state.must_reload && state.restoration != restoration;
+            state.is_reload_due().then(|| step(table, is_restored, transaction)).transpose()
         })
     }
 

@@ -28,12 +28,15 @@ const RECEIPT_WAIT: Duration = Duration::from_secs(3);
 const REQUESTS_AT_ONCE: u32 = 8;
 const BACKOFF_MIN: Duration = Duration::from_secs(1);
 const BACKOFF_MAX: Duration = Duration::from_secs(30);
+/// How often a receiver may refuse a report of a gap before that is given up, if it has not failed at a row meanwhile.
+/// One that was written for `cd8b256e` knows only events of rows.
+const GAP_REFUSALS_MAX: u32 = 3;
 
 /// `rank` is the number of senders that are ahead of this edge.
 pub(super) async fn deliver(hook: &Hook, rank: usize) -> Result<Infallible, QueueError> {
     let mut receiver = Receiver::new(hook.webhook.clone());
     let (mut idle_at, mut told_at, mut backoff) = (Instant::now(), Instant::now(), Duration::ZERO);
-    let (mut told, mut has_failed) = (0, false);
+    let (mut told, mut has_failed, mut gap_refusals) = (0, false, Some(0));
     let mut retries = Retries { reached: None, due_at: Instant::now(), pause: BACKOFF_MIN };
     loop {
         // A receiver that is failing gets one request at a time.
@@ -59,7 +62,7 @@ pub(super) async fn deliver(hook: &Hook, rank: usize) -> Result<Infallible, Queu
             sleep(POLL).await;
             continue;
         }
-        let outcome = attempt(hook, &receiver, due).await?;
+        let outcome = attempt(hook, &receiver, due, &mut gap_refusals).await?;
         has_failed |= outcome != Outcome::Delivered;
         match outcome {
             Outcome::Delivered => {
@@ -135,19 +138,31 @@ async fn has_event_within(hook: &Hook, failures: i64) -> Result<bool, QueueError
     Ok(next.iter().any(|it| it.failures <= failures))
 }
 
-/// Posts `events` side by side.
+/// Posts `events` side by side. `gap_refusals` is `None` from a failure at a row until the receiver takes an event.
 async fn attempt(
     hook: &Hook,
     receiver: &Receiver,
     events: Vec<Event>,
+    gap_refusals: &mut Option<u32>,
 ) -> Result<Outcome, QueueError> {
     let outcomes = join_all(events.iter().map(|event| receiver.post(event.clone()))).await;
     let is_away = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| !it.is_refusal));
     let (mut delivered, mut failed, mut failure) = (Vec::new(), Vec::new(), None);
-    for (Event { key, .. }, outcome) in events.into_iter().zip(outcomes) {
-        let keys = if outcome.is_ok() { &mut delivered } else { &mut failed };
-        keys.push(key);
-        failure = outcome.err().map(|it| it.why).or(failure);
+    for (event, outcome) in events.into_iter().zip(outcomes) {
+        let is_refused_gap = event.is_of_gap() && outcome.as_ref().is_err_and(|it| it.is_refusal);
+        *gap_refusals = match &outcome {
+            Ok(()) => gap_refusals.or(Some(0)),
+            Err(_) if is_refused_gap => gap_refusals.map(|count| count + 1),
+            Err(_) if event.is_of_gap() => gap_refusals.map(|_| 0),
+            Err(_) => None,
+        };
+        match outcome {
+            Err(it) if !(is_refused_gap && *gap_refusals >= Some(GAP_REFUSALS_MAX)) => {
+                failed.push(event.key);
+                failure = Some(it.why);
+            }
+            _ => delivered.push(event.key),
+        }
     }
     let before = std::mem::replace(&mut lock(&hook.status).last_failure, failure.clone());
     if let Some(why) = failure.filter(|why| Some(why) != before.as_ref()) {

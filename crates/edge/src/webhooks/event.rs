@@ -47,6 +47,10 @@ impl Event {
         Self::with_body(webhook, to_json(&Body::Missed { view, since }))
     }
 
+    pub fn is_of_gap(&self) -> bool {
+        self.body.starts_with(r#"{"type":"rows.missed""#)
+    }
+
     /// The hash is cryptographic, since whoever could write a row with another's key would silence that row.
     pub fn with_body(webhook: u64, body: String) -> Self {
         let hash = digest(&SHA256, &[&webhook.to_be_bytes(), body.as_bytes()].concat());
