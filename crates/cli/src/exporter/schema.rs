@@ -35,7 +35,10 @@ impl Schema {
         }
         self.standing.insert(seat, files);
         let has_heard_all = seats.iter().all(|&it| self.standing.contains_key(&Some(it)));
-        self.standing.retain(|seat, _| seat.map_or(!has_heard_all, |it| seats.contains(&it)));
+        // This edge counts even if it has just left, since its page is still to be read.
+        self.standing.retain(|&other, _| {
+            other == seat || other.map_or(!has_heard_all, |it| seats.contains(&it))
+        });
         let mut declared = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
         for (seat, files) in &self.standing {
             let relations = files.iter().flat_map(|sql| self.files[sql].relations());
