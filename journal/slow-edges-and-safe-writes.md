@@ -18,7 +18,7 @@ A safe write is on two disks. So whoever is excused, the other holder must owe i
 
 | Excused | For | Who owes the write then |
 |---|---|---|
-| A straggler that is slow itself | Batches that are not safe, or that a prompt mate has. Its hellos name the rest, and are dated by their arrival. | That mate, by its hellos |
+| A straggler that is slow itself | Batches that are not safe, or that a prompt mate has. Its hellos name the rest, and are dated by their arrival, if the receiver has a prompt mate. | That mate, by its hellos |
 | A mate that has been quiet for 1 s, owed nothing, and whose fellows are prompt. Only in reports, and not for the edge's own pages. | Everything | The other mate; or a carrier or stand-in, which is told when no mate has its batch (`is_sole`) |
 | A carrier that is a straggler, or has just stalled | Batches that are not safe, or that another edge carries too | That edge |
 
@@ -35,7 +35,7 @@ Beside that:
 | Every carrier owes a batch until it is folded | No new field | It learns of that 600 ms later at best, and never beside a slow third keeper. |
 | A straggler calls nothing safe on another straggler's word | Exact, once both have said what they are | Costs "safe" where both mates are slow, and a stall comes unannounced. Not built. |
 | Move a carrier's whole queue to the quickest keeper | Covers backlogs | A keeper whose queue is empty looks quick again, and a slow uplink would carry everything three times. Not built. |
-| **The table above** | One slow edge is exact. Two slow keepers of a ledger name what only they have. | If both holders stall at once, a write is owed only from when either speaks, as if both were silent. |
+| **The table above** | One slow edge is exact. Two slow keepers of a ledger name what only they have, but are dated as before. | If both holders stall at once, a write is owed only from when either speaks, as if both were silent. |
 
 ## Wrong guesses
 
@@ -56,12 +56,12 @@ That is in `OwnAdd::cap_priors`, is older than this change, and never shows more
 
 ## On real machines
 
-**The aim of 99% was not met, and no gain has been shown there.** Each figure is of one run, of `6c2dc013`, which has the first design of the copies above, and other changes. Its machines lost 16% of their time, where those of the first runs had lost 7 to 11%.
+**The aim of 99% was not met.** Each figure is of one run, of `6c2dc013`, which has the first design of the copies above, dated two slow mates by arrival, and has other changes. Its machines lost 16% of their time, where those of the first runs had lost 7 to 11%.
 
 | | `33facc9d`, on the same machines | `6c2dc013` |
 |---|---|---|
 | 300 edges at half the target, before any fault: current; an edge's CPU, ms/s | 0%; 430 | 0%; 430 |
-| 1,000 edges at 6,700 returns a second, before any fault: current | not run; 100% on the better machines | 42 to 92% |
+| 1,000 edges at 6,700 returns a second, before any fault: current | 2 to 16% | 42 to 92% |
 
 Among the 300, several ledgers had three stragglers for keepers, so no rule here could have made them current. Among the 1,000, 21 edges were lasting stragglers, and hardly any status blamed one or its ledger.
 Nearly all blamed the top level's totals, whose median age was then 5.2 s, against the 4.8 allowed. In the simulator, three of 54 edges that take 2.8 s for each turn now take "current" from no other.
@@ -69,6 +69,6 @@ Nearly all blamed the top level's totals, whose median age was then 5.2 s, again
 ## What stands in the way
 
 - **The margin, among many edges that are each a little slow.** A wave takes 2 s and a mate's hello up to 0.8, and the top level is as old as the worst of 333 ways. Shorter waves, or earlier deadlines, would buy margin with CPU. Neither was tried.
-- A ledger whose three keepers are all slow.
+- A ledger of which two keepers are seconds behind with their reading, or all three are slow.
 - An edge that has just become slow is still a third of the cluster's way to some totals, until it has called itself a straggler and its watchers have moved.
 - A carried batch that is delivered after more than 1.5 s still takes "current" from all for about 4 s. A reader may hold the keeper's report from just before, and no carrier can know that it does not.

@@ -186,6 +186,17 @@ fn a_carried_batch_does_not_wait_for_a_keeper_that_is_far_behind() -> Result<()>
 }
 
 #[test]
+fn an_edge_that_hears_two_slow_mates_ever_later_is_not_current() -> Result<()> {
+    let mut world = settled(3)?;
+    [A, B].into_iter().for_each(|it| world.node(it).turn_ms = 400);
+    let adds = &mut Adds::default();
+    adds.watch(&mut world, A, 10_000)?;
+    [A, B].into_iter().for_each(|it| world.network.delay((it, C)));
+    assert!(adds.watch(&mut world, A, 30_000)?.contains(&C));
+    Ok(())
+}
+
+#[test]
 fn an_edge_that_is_late_with_a_layout_is_not_silent() -> Result<()> {
     let (mut world, gone) = (unhealed(6)?, EdgeId(4));
     world.inject(Fault::Kill, gone, 0, 600_000)?;

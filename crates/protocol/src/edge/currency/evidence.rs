@@ -143,7 +143,11 @@ impl Edge {
         // A slow edge has read little lately, so it cannot prove when it wrote this. But a write that has
         // become safe since has a second holder, which owes it. Only an old debt is dated as usual.
         let came_at = now - self.links.heard_ago_ms(from, now);
-        let safe_as_of = |it| (if it < DETOUR_MS { came_at } else { sent_at }).checked_sub(it);
+        // Without a prompt mate, that holder may be excused too, and nothing would show a delay on the way here.
+        let has_prompt_mate = mates.iter().any(|&it| it != from && self.links.is_prompt(it, now));
+        let safe_as_of = |it| {
+            (if it < DETOUR_MS && has_prompt_mate { came_at } else { sent_at }).checked_sub(it)
+        };
         let as_of = sent_at.checked_sub(updates_ms).max(safe_ms.and_then(safe_as_of));
         let Evidence { awaited, carried_since, unburdened_at, .. } =
             self.currency.peers.entry(from).or_default();
