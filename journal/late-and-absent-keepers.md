@@ -8,7 +8,6 @@ Among 1,000, keepers that came back from a power cut took "current" from all for
 | Cause | Now |
 |---|---|
 | A batch went to a stand-in only from among the 64 oldest and newest. Both keepers sent it, and again every 450 ms. | The first keeper sends it when the live mate has it. The other waits while that one keeps announcing third disks. The pause before a further stand-in doubles. A heap of due times replaces the windows. |
-| A stand-in on which totals rested sent all that it carried of their ledger to further stand-ins, whose totals then waited too. | It first asks a second keeper by name, which nearly always has the batch. |
 | A stand-in asked any keeper at once, and sent the batch to one that lacked it, which passed it on to both mates. | It asks the keeper that sent it, 150 ms later. |
 | Both mates asked a late keeper about each batch, and both sent it. | The mate that had it first sends it unasked. The other waits while that one's batches keep arriving. |
 | A question counted as lost after a second, though the keeper was working through earlier ones. | It is lost only if a later one has been answered, or none for a second. |
@@ -42,17 +41,20 @@ A keeper that was cut off for 20 s is level 1.5 s after the healing. It is sent 
 - An edge that has just started held every sync until it had caught up, which takes 1.4 s under load. It now holds twelve, and tells the others to go elsewhere.
 - Its mates redialled it only when their backoff ended, or TCP's. They now dial when it has dialled them.
 
+None of the three has been timed on a quiet machine. With five edges on three shared cores at half the rate, p99 while one was dead was 667 ms before, and 514 and 607 ms in two runs since. A pause was not measured.
+
 ## Wrong guesses
 
-- **That the stand-in should get its copy in the same turn as the live mate,** to save a round trip. Among 300 real edges, 61 of them stragglers, that build sent 2.6 million copies to stand-ins before the first fault, against 470,000 on somewhat better machines. Totals rested on a receiver 563,000 times, against 42,000.
-  Each such copy was the only other one, so its stand-in owed it to the keepers, and sought a third disk for it. That is read from the code and the counters. Twelve simulated edges send as many copies either way, and the question by name saves them only 2%.
+- **That an early copy to the stand-in had made 300 real edges worse.** One build sent it in the same turn as the live mate's, and made 2.6 million copies before the first fault, against 470,000. But `33facc9d` was as bad on the same machines, and twelve simulated edges send about as many either way.
+  The copy still waits for the mate, since a stand-in that has the only other one owes it to the keepers.
+- **That a carrier should ask a second keeper by name before it seeks a stand-in.** That saved 2% of the copies. On a side of a split with long links it left totals 5,072 ms old, and a script failed. It was taken out.
 - **That duplicates were dear to decode.** One costs about 10 µs. Cycling retries to a silent mate costs under 1% of a core. Both stay.
 - **That the pause before another stand-in could be a multiple of the last detour.** Seed 445 then stalled for 48 s. It doubles from 450 ms.
 - **That the batches alone swamped a very slow keeper.** At 8 bytes a millisecond it never caught up, with or without a pact, since the holder's pages of marks filled its link.
 
 ## What is left
 
-- **Two slow keepers of one ledger still multiply copies.** Twelve simulated edges take 100 ms a turn, and two keepers 600 and 1,200 ms. Then 750 batches cause 3,934 copies to stand-ins. With one slow keeper they cause 750.
+- **Two slow keepers of one ledger still multiply copies.** Twelve simulated edges take 100 ms a turn, and two keepers 600 and 1,200 ms. Then 750 batches cause about 4,000 copies to stand-ins. With one slow keeper they cause 750.
   The likely cause: overdue totals take their batches to every receiver, and each of those seeks a third disk of its own. The keeper could tell every holder that a batch has its three, as it tells its mates.
 - A pact's first fold is still one turn, however many batches wait.
 - A laggard counts the batches that it is not sent only when it has the book, and it is not current until then.

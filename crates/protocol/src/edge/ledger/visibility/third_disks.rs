@@ -1,8 +1,7 @@
 //! Finding a stand-in for each [exposed](super::barrier) batch that its mates do not take.
 //!
 //! One keeper looks for it: the first to have the batch, once it has a second copy. A stand-in that had it sooner
-//! would owe it to the other keepers, and totals would rest on it. An edge that only carries the batch first asks a
-//! further keeper by name. Otherwise stand-ins would find stand-ins, and copies would multiply among slow edges.
+//! would owe it to the other keepers, and totals would rest on it.
 //!
 //! Invariant: every exposed batch is due at some time, or is parked until something that it needs has changed.
 //! Cost: about two looks at a batch, however many are exposed. The pause before a further stand-in doubles.
@@ -18,7 +17,7 @@ use crate::{
     batch::BatchId,
     edge::{
         Io,
-        ledger::{Ledgers, Offered},
+        ledger::Ledgers,
         links::Session,
         tuning::{DETOUR_MS, POLL_MS, RETRY_MS, ROUND_MS, SILENCE_MS},
     },
@@ -61,7 +60,6 @@ pub(super) struct Quest {
     look_at: Option<Millis>,
     tries: usize,
     sent_to: Option<EdgeId>,
-    has_asked: bool,
 }
 
 /// What a look at a batch comes to.
@@ -69,8 +67,6 @@ enum Step {
     Wait(Millis),
     /// It is on its way to a second disk already, and is looked at again once it is there.
     AwaitCopy,
-    /// It is carried, and this keeper probably has it too.
-    Ask(EdgeId),
     /// It needs so many stand-ins.
     Send(usize),
 }
@@ -85,8 +81,7 @@ impl Search {
     /// No stand-in is tried before `look_at`, unless a mate stops answering.
     pub fn begin(&mut self, place: u64, look_at: Millis, io: &Io) -> Quest {
         let patient_until = io.now + io.links.detour_ms() + io.links.patience_ms();
-        let mut quest =
-            Quest { patient_until, look_at: None, tries: 0, sent_to: None, has_asked: false };
+        let mut quest = Quest { patient_until, look_at: None, tries: 0, sent_to: None };
         self.plan(place, &mut quest, look_at);
         quest
     }
@@ -167,11 +162,6 @@ impl Ledgers {
             match self.next_step(id, &quest, &holders, io) {
                 Step::Wait(until) => self.barrier.search.plan(place, &mut quest, until),
                 Step::AwaitCopy => {}
-                Step::Ask(keeper) => {
-                    self.offers.entry(keeper).or_default().push(Offered::Id(id));
-                    quest.has_asked = true;
-                    self.barrier.search.plan(place, &mut quest, io.now + io.links.detour_ms());
-                }
                 Step::Send(count) => {
                     let edges = self.possible_stand_ins(id, &quest, &holders, &waiting, io);
                     if edges.is_empty() {
@@ -243,28 +233,8 @@ impl Ledgers {
             0 => Step::Wait(quest.patient_until),
             _ if self.pending.is_lone(id) => Step::AwaitCopy,
             _ if self.source_of(id).is_some_and(is_left_to) => Step::Wait(io.now + detour_ms),
-            count => {
-                self.keeper_to_ask(id, quest, holders, io).map_or(Step::Send(count), Step::Ask)
-            }
+            count => Step::Send(count),
         }
-    }
-
-    /// For a carried batch that one keeper has confirmed, another that is not known to be away or slow.
-    fn keeper_to_ask(
-        &self,
-        id: BatchId,
-        quest: &Quest,
-        holders: &[EdgeId],
-        io: &Io,
-    ) -> Option<EdgeId> {
-        let is_at_keeper = holders.iter().any(|&it| self.is_keeper(it, id.ledger));
-        if quest.has_asked || self.keeps(id.ledger) || !is_at_keeper {
-            return None;
-        }
-        let mut keepers = self.keepers_to_try(id.ledger, io).into_iter();
-        keepers.find(|&it| {
-            !holders.contains(&it) && !io.links.is_suspect(it, io.now) && !io.links.outpaces(it)
-        })
     }
 
     /// Whether a batch was on the disk at the start, and its mates may yet say that they have it.
