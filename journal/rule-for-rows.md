@@ -40,7 +40,7 @@ So an insert also carries a *line*: for each of the last 16 devices that it desc
 | The losers, noted at the merge | An edge may meet the loser only after the winner has been saved again. |
 | **One entry for each device, and none for servers** | Taken. Only a device asks later, and only about its last insert. A first insert pays nothing, a row that only servers replace 3 bytes, and any row at most about 130. |
 
-Where a line does not reach back, nothing is reported, since a false report doubles a sale. The exception is a winner from `cd8b256e`, whose edges report nothing when a write comes.
+Where a line does not reach back, nothing is reported, since a false report doubles a sale. The exception is a winner that is or descends from a row of `cd8b256e`, whose edges report nothing when a write comes.
 The lines follow the tail of a state, so earlier programs skip them, and the storage version stays.
 
 ## Wrong guesses

@@ -87,6 +87,7 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [`rotate --finish` reported success while the old key was still good](finish-did-nothing.md)
 - [Two of a new cluster's three edges could not retire the third](first-edge-has-no-vote.md)
 - [A keeper that was catching up was sent batches that it had](first-page-sent-again.md)
+- [Fixes to rows and devices broke what had worked](fixes-of-rows-and-devices-broke-others.md)
 - [Four fixes to the operator's tools went too far](fixes-to-the-tools-went-too-far.md)
 - [A follower stopped every commit of the primary](follower-became-the-synchronous-standby.md)
 - [The follower copied other rows than PostgreSQL had](follower-copied-other-rows-than-postgresql-had.md)

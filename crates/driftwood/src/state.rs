@@ -105,7 +105,7 @@ impl State {
     ) -> Result<T, Error> {
         self.close_unless_in_place();
         let mut core = self.take_core()?;
-        let (resets, writers) = (core.resets(), core.writers());
+        let (resets, outline) = (core.resets(), core.outbox_outline());
         let now = days::unix_s(&self.clock);
         let outcome = self.commit(commit, |disk| {
             // The call may bring the first SQL file that has a use for it.
@@ -113,9 +113,9 @@ impl State {
             call(&mut core, disk)
         })?;
         self.keep_spare(&core);
-        if core.writers() != writers {
+        if core.outbox_outline() != outline {
             self.store.iter_mut().for_each(Store::outdate_copies);
-            self.renew_copies(core.record_entry());
+            self.renew_copies(Some(&core.record_entries()));
         }
         self.queues.publish(core.take_changes());
         if core.resets() != resets {
@@ -170,7 +170,8 @@ impl State {
         if std::mem::replace(&mut self.folded_at_trim, folded) != folded {
             self.store.iter_mut().for_each(Store::outdate_copies);
         }
-        self.renew_copies(self.core.as_ref().and_then(|core| core.record_entry()));
+        let entries = self.core.as_ref().map(|core| core.record_entries());
+        self.renew_copies(entries.as_deref());
         if let Err(error) = self.scrub_disk() {
             tracing::debug!(%error, "cannot scrub the database; the next sync tries again");
         }
@@ -180,9 +181,9 @@ impl State {
     }
 
     /// Damage that this meets is left for the call that needs the page.
-    fn renew_copies(&mut self, record: Option<(Vec<u8>, Vec<u8>)>) {
+    fn renew_copies(&mut self, entries: Option<&[(Vec<u8>, Vec<u8>)]>) {
         let Some(store) = &mut self.store else { return };
-        record.iter().for_each(|(key, value)| store.copy_also(key, value));
+        entries.into_iter().for_each(|it| store.copy_also(it));
         if let Err(error) = store.renew_copies() {
             tracing::debug!(%error, "cannot renew the copy of the outbox");
         }
@@ -346,7 +347,7 @@ impl State {
         if may_have_gone_back {
             core.suspect_rollback();
         }
-        self.renew_copies(core.record_entry());
+        self.renew_copies(Some(&core.record_entries()));
         self.keep_spare(&core);
         self.queues.reset().for_each(|relation| core.watch(relation));
         Ok(core)

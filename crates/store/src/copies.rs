@@ -28,7 +28,7 @@ pub(crate) struct Copies {
     /// What the open transaction has put.
     uncommitted: Vec<(Vec<u8>, Vec<u8>)>,
     has_deleted: bool,
-    /// A record to keep beside those of the space.
+    /// Records to keep beside those of the space.
     pub(crate) other: Vec<u8>,
 }
 

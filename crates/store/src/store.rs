@@ -384,9 +384,10 @@ impl Store {
         self.copies.iter_mut().for_each(|it| it.note_delete(&[it.space()]));
     }
 
-    /// Has the copy end with this entry of another space, from when it is next renewed.
-    pub fn copy_also(&mut self, key: &[u8], value: &[u8]) {
-        self.copies.iter_mut().for_each(|it| it.other = copies::record(key, value));
+    /// Has the copy end with these entries of another space, from when it is next renewed.
+    pub fn copy_also(&mut self, entries: &[(Vec<u8>, Vec<u8>)]) {
+        let records = || entries.iter().flat_map(|(key, value)| copies::record(key, value));
+        self.copies.iter_mut().for_each(|it| it.other = records().collect());
     }
 
     /// Adds what that copy lacks, and drops what has been deleted. Call it between transactions.

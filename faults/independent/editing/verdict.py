@@ -274,9 +274,9 @@ class Judge:
     def may_lose(self, form: Row, start: float, end: float) -> bool:
         """Whether an insert of its key began in that time, whose writer is not known to have seen this form."""
         return any(
-            start < write["start"] < end and ("born", form["born"]) not in self.replaced(write)
+            ("born", form["born"]) not in self.past(("born", write["update"]["id"]))
             for write in self.rivals(self.writes[form["born"]])
-            if write["update"]["kind"] == "insert"
+            if write["update"]["kind"] == "insert" and start < write["start"] < end
         )
 
     def latest_stands(self, quiet: Entry) -> None:

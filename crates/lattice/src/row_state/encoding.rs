@@ -144,7 +144,7 @@ impl<V> Part<V> {
     /// Whether some writes could give it that `name`.
     fn suits(&self, name: Name) -> bool {
         self.cells.values().all(|it| it.0 >= name.born())
-            && (self.line.is_none() || matches!(self.origin, Origin::After { .. }))
+            && (self.line.is_none() || self.origin != Origin::Awaited)
             && match self.origin {
                 Origin::Awaited => !name.is_deleted() && !self.cells.is_empty(),
                 _ => name.life > 0 && (name.birth.is_some() || name.is_deleted()),

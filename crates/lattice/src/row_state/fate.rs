@@ -69,6 +69,10 @@ impl<V: Clone + Ord> RowState<V> {
         let is_own = row.birth.map(Birth::writer) == name.birth.map(Birth::writer)
             && origin.root(row) == own_origin.root(name);
         let descends = || {
+            // A first insert can only begin a line.
+            if own_origin == Origin::First {
+                return self.line_of(row)?.begins_before(name.birth?).then_some(false);
+            }
             let is_signed = write.line_of(name)?.has(name.birth?) == Some(true);
             self.line_of(row).filter(|_| is_signed)?.has(name.birth?)
         };

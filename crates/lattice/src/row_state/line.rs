@@ -41,6 +41,11 @@ impl Line {
         (has_it || self.forgotten < Some(birth.time)).then_some(has_it)
     }
 
+    /// Whether it began with an insert that is older than that one.
+    pub fn begins_before(&self, birth: Birth) -> bool {
+        self.forgotten.is_some_and(|it| it < birth.time)
+    }
+
     /// The same with ages at `born` for its times, or the other way round. `None` if no writes could give it.
     pub fn mirrored(&self, born: u64) -> Option<Self> {
         let inserts =

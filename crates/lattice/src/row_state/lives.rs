@@ -31,6 +31,11 @@ impl<V: Clone + Ord> RowState<V> {
         self.shown().is_some_and(|it| it.1 == Origin::Old)
     }
 
+    /// The same of that row or of one that it descends from.
+    pub fn has_old_root(&self) -> bool {
+        self.shown().is_some_and(|(name, origin)| origin.root(name).is_none())
+    }
+
     /// Whether an edge of version 11 may have made this state, and dropped `write` from it.
     pub fn has_outlived(&self, write: &Self) -> bool {
         self.shown().is_some_and(|it| it.1 == Origin::Old && it.0.life > write.life())

@@ -62,7 +62,8 @@ struct Name {
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Part<V> {
     origin: Origin,
-    /// Only an insert that has replaced another has one, and its delete.
+    /// Only an insert that has replaced another has one, and its delete. It may outlast the origin, if
+    /// version 11 has passed the row on.
     line: Option<Line>,
     cells: Cells<V>,
 }

@@ -184,6 +184,7 @@ impl Device {
         disk: &mut dyn Storage,
         sent_at_s: Option<i64>,
         reply: &SyncReply,
+        is_disk_full: bool,
     ) {
         let known = self.holder().calendar().agreed;
         self.clock.last_told = reply.agreed_date;
@@ -205,7 +206,7 @@ impl Device {
         if let Some(edges_s) = reply.unix_s {
             self.clock.note_sync(disk, edges_s, told);
         }
-        self.expire_unsafe(disk, known, told);
+        self.expire_unsafe(disk, known, told, is_disk_full);
         self.follow_calendar(disk, Some(told));
     }
 

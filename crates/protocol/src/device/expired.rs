@@ -3,12 +3,16 @@
 //! Each is noted once: when it is written, or else when the device hears the date that closes its day.
 //! No edge will have it, so it is kept for the application to read.
 //!
-//! Cost: a record on disk for each such update, until its write is discarded.
+//! Cost: a record on disk for each such update, until its write is discarded. A sync that has found the disk
+//! full keeps only a few, or the device could never hear the date.
 
 use driftwood_flow::Date;
 
 use super::{Device, WriteId, local_entries, writes::Writes};
 use crate::{OpenError, Run, Storage, Update, storage::Space, stored};
+
+/// About one page of the disk.
+const KEPT_ON_A_FULL_DISK: u64 = 64;
 
 pub(super) fn load(disk: &mut dyn Storage) -> Result<u64, OpenError> {
     let count = disk.get(&count_key()).map(|record| stored::decode(&record)).transpose();
@@ -40,13 +44,14 @@ pub(super) fn discard(disk: &mut dyn Storage, WriteId(id): WriteId) -> bool {
 
 impl Device {
     /// Notes those of `writes` that expire after the date `after`, and by `agreed`. They are whole, and follow
-    /// the device's first `saved` updates.
+    /// the device's first `saved` updates. It keeps them until the count has reached `kept_max`.
     pub(super) fn note_expired(
         &mut self,
         disk: &mut dyn Storage,
         (saved, writes): (u64, &Writes),
         after: Option<Date>,
         agreed: Option<Date>,
+        kept_max: u64,
     ) {
         let (before, mut id) = (self.expired, saved + writes.updates.len() as u64);
         for (at, update) in writes.updates.iter().enumerate().rev() {
@@ -55,8 +60,10 @@ impl Device {
             let date =
                 self.app.get(update.cell.tally).and_then(|it| it.expires_on(&update.cell.key));
             if after < date && date <= agreed {
-                let key = [&write_key(id)[..], &place.to_be_bytes()].concat();
-                local_entries::set(disk, &key, Some(&stored::encode(update)));
+                if self.expired < kept_max {
+                    let key = [&write_key(id)[..], &place.to_be_bytes()].concat();
+                    local_entries::set(disk, &key, Some(&stored::encode(update)));
+                }
                 self.expired += 1;
             }
         }
@@ -71,6 +78,7 @@ impl Device {
         disk: &mut dyn Storage,
         known: Option<Date>,
         agreed: Date,
+        is_disk_full: bool,
     ) {
         if known == Some(agreed)
             || !self
@@ -80,6 +88,7 @@ impl Device {
         {
             return;
         }
+        let kept_max = if is_disk_full { self.expired + KEPT_ON_A_FULL_DISK } else { u64::MAX };
         for stream in self.record.outbox.streams().to_vec() {
             for ids in self.record.outbox.gaps().undelivered(&stream).iter() {
                 let Run { after: mut next, last } = stream.places(ids);
@@ -87,7 +96,8 @@ impl Device {
                 while next < last
                     && let Ok(writes) = stream.read_whole(disk, next, last)
                 {
-                    self.note_expired(disk, (stream.offset + next, &writes), known, Some(agreed));
+                    let page = (stream.offset + next, &writes);
+                    self.note_expired(disk, page, known, Some(agreed), kept_max);
                     next += writes.updates.len() as u64;
                 }
             }

@@ -4,11 +4,11 @@
 //! later writes all the same, and notes here what became of them. All runs are of write ids.
 //!
 //! Invariant: nothing is erased or stamped anew because of a gap. So if this record is lost, the writes
-//! are only sent again. Cost: none without a gap; otherwise a few bytes for each, rewritten when one changes.
+//! are only sent again, but for discarded ones, which go with the copy of the outbox too. Cost: none without a gap; otherwise a few bytes for each, rewritten when one changes.
 
 use serde::{Deserialize, Serialize};
 
-use super::stream::Stream;
+use super::{salvage::Strays, stream::Stream};
 use crate::{OpenError, Receipt, Run, Storage, ranges::Runs, storage::Space, stored};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,6 +42,20 @@ impl Gaps {
             true if self.is_empty() => disk.delete(&key()),
             true => disk.put(&key(), &stored::encode(self)),
             false => {}
+        }
+    }
+
+    /// The discarded writes that are still in their pages, as an entry for the copy of the outbox.
+    pub fn discards_entry(&self) -> (Vec<u8>, Vec<u8>) {
+        (discards_key(), stored::encode(&self.refused.within(&self.released)).into())
+    }
+
+    /// Gives up again what such an entry among the `strays` names, of the first `saved` updates.
+    pub fn salvage_discards(&mut self, strays: &Strays, saved: u64) {
+        let entries = strays.get(&discards_key()).into_iter().flatten();
+        for runs in entries.filter_map(|it| stored::decode::<Runs>(it).ok()) {
+            let runs = runs.without([Run { after: saved, last: u64::MAX }]);
+            runs.iter().for_each(|ids| self.discard(ids));
         }
     }
 
@@ -176,6 +190,10 @@ impl Gaps {
             self.note_taken(lost);
         }
     }
+}
+
+fn discards_key() -> Vec<u8> {
+    Space::Device.key(&[b"discarded writes"])
 }
 
 fn key() -> Vec<u8> {

@@ -255,6 +255,12 @@ impl Outbox {
         Ok(())
     }
 
+    /// Lets go again of the writes that the `strays` call discarded, since their record may be lost.
+    pub fn salvage_discards(&mut self, disk: &mut dyn Storage, strays: &Strays) {
+        self.gaps.salvage_discards(strays, self.saved);
+        self.streams.iter_mut().for_each(|stream| self.gaps.close_up(disk, stream));
+    }
+
     /// Adds `runs` of the stream that begins at `offset`.
     fn add_doubts(&mut self, offset: u64, mut runs: Vec<(u64, u64)>) {
         runs.extend(self.doubts.drain(..).filter(|(after, last)| after < last));

@@ -280,7 +280,8 @@ impl Device {
                 writes.tags.push((writes.updates.len(), tag.max(1)));
             }
             self.record.outbox.append(disk, self.record.homing.home, self.entropy, &writes)?;
-            self.note_expired(disk, (saved, &writes), None, self.holder().calendar().agreed);
+            let agreed = self.holder().calendar().agreed;
+            self.note_expired(disk, (saved, &writes), None, agreed, u64::MAX);
             self.tokens.note_write(disk, &self.app, &self.identity, saved);
             if grants.keys().any(|&tally| self.is_unread(tally)) {
                 self.note_unread_write(disk, saved);

@@ -296,7 +296,7 @@ impl Device {
                 // whether an insert had lost when it came.
                 let is_lost = |it| match it {
                     Fate::Stands | Fate::Replaced => false,
-                    Fate::Beaten => write.state.is_present() && sent.is_old(),
+                    Fate::Beaten => write.state.is_present() && sent.has_old_root(),
                     Fate::Waits | Fate::Overruled => true,
                 };
                 if fate(write).is_some_and(is_lost) {

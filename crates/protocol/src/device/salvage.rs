@@ -62,16 +62,19 @@ impl Device {
         Spare { bytes, outline: (saved.wrapping_add(local), held) }
     }
 
-    /// How many writers it has had.
-    pub fn writers(&self) -> u64 {
-        self.record.outbox.writers
+    /// How many writers it has had, and how many updates it will never send.
+    pub fn outbox_outline(&self) -> (u64, u64) {
+        (self.record.outbox.writers, self.record.outbox.gaps().refused().len())
     }
 
-    /// The record's key and value, once it has written. With those among the `strays`, the outbox's pages alone can
-    /// be salvaged. An earlier value will do, unless a [writer](Self::writers) has begun since.
-    pub fn record_entry(&self) -> Option<(Vec<u8>, Vec<u8>)> {
-        let [key, _] = DeviceRecord::keys();
-        (self.record.outbox.writers > 0).then(|| (key, stored::encode(&self.record).into()))
+    /// The keys and values of its record and its discards, once it has written. With those among the `strays`, the
+    /// outbox's pages alone can be salvaged. Earlier values will do while the [outline](Self::outbox_outline) stays.
+    pub fn record_entries(&self) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let ([key, _], outbox) = (DeviceRecord::keys(), &self.record.outbox);
+        let record = (outbox.writers > 0).then(|| (key, stored::encode(&self.record).into()));
+        let discards =
+            (!outbox.gaps().refused().is_empty()).then(|| outbox.gaps().discards_entry());
+        record.into_iter().chain(discards).collect()
     }
 
     /// Whether `spare` knows of writes that `disk` lacks, as when the one page that they changed has gone back,
@@ -126,6 +129,7 @@ impl Device {
         }
         let has_lost_writes =
             record.outbox.cut_at_damage(&mut disk, strays) || may_be_old || has_lost_locals;
+        record.outbox.salvage_discards(&mut disk, strays);
         record.outdate_plans();
         record.save(&mut disk);
         Losses::note_salvage(&mut disk);

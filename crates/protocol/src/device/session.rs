@@ -49,7 +49,7 @@ pub struct Session {
     downloads: Vec<RelationId>,
     /// The device's, when the downloads and the checks were last planned.
     subscription_mark: u64,
-    /// It fetches and checks nothing, so all that it stores is small, and may be lost without harm.
+    /// The disk is full. It fetches and checks nothing, so all that it stores is small, and may be lost without harm.
     only_uploads: bool,
     /// The open stream, as it was when the sync began.
     before: Option<Stream>,
@@ -556,7 +556,7 @@ impl Device {
         reply: &SyncReply,
     ) -> Result<bool, DeviceError> {
         // First, since the pieces of this reply lack the days that its date closes.
-        self.receive_date(disk, exchange.sent_at_s, reply);
+        self.receive_date(disk, exchange.sent_at_s, reply, session.only_uploads);
         if self.receive_losses(disk, reply)? {
             // The request was made in ignorance, so the reply is of no other use.
             session.deliveries.restart();

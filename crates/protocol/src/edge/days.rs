@@ -243,8 +243,13 @@ impl Edge {
 
     /// Takes it as known that `date` has come. The agreed date goes there once most clocks give it.
     pub fn confirm_date(&mut self, date: Date) {
-        (self.clocks.confirmed, self.clocks.awaits_confirmed) = (Some(date), true);
-        self.clocks.credible = self.clocks.credible.max(Some(date));
+        let clocks = &mut self.clocks;
+        // A date that measured time accounts for says nothing of the hour, and so excuses no step.
+        clocks.awaits_confirmed = clocks.boot_s.is_none()
+            || Some(date) > clocks.credible
+            || clocks.awaits_confirmed && clocks.confirmed == Some(date);
+        clocks.confirmed = Some(date);
+        clocks.credible = clocks.credible.max(Some(date));
     }
 
     /// Whether a majority of all the edges have just voted for an earlier date than its own clock gives.

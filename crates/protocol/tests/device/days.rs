@@ -370,6 +370,16 @@ fn a_step_within_a_day_closes_none_early_after_restarts_or_an_earlier_confirmati
 }
 
 #[test]
+fn to_confirm_a_date_that_has_come_anyway_excuses_no_step() {
+    let mut cluster = unattended(3);
+    tick(&mut cluster, 0..3, 23, 0);
+    (0..3).for_each(|seat| cluster.edge_mut(seat).confirm_date(date(0)));
+    tick(&mut cluster, 0..3, 23, 0);
+    tick(&mut cluster, 0..3, 25, 2);
+    assert_eq!(agreed(&cluster), [0; 3]);
+}
+
+#[test]
 fn a_clock_that_is_put_back_while_its_edge_is_off_closes_the_day_on_time() {
     let mut cluster = unattended(3);
     tick(&mut cluster, 0..3, 23, 0);

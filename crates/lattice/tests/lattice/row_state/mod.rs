@@ -22,9 +22,13 @@ enum Act {
     Delete,
 }
 
+/// Bit `n` says whether write `n` is a server's, which signs nothing.
+type Servers = u32;
+
 #[derive(Debug)]
 struct Write {
     act: Act,
+    is_signed: bool,
     delta: State,
     /// The insert that it is, or that its writer's row showed.
     insert: usize,
@@ -42,10 +46,13 @@ fn subsets(count: usize) -> impl Iterator<Item = Vec<usize>> {
 fn stored<'a>(deltas: impl IntoIterator<Item = &'a State>) -> State {
     deltas.into_iter().fold(State::default(), |mut state, delta| {
         state.absorb([delta]);
-        let read = State::decode(&state.encode());
-        assert_eq!(read.as_ref(), Some(&state));
+        assert_survives(&state);
         state
     })
+}
+
+fn assert_survives(state: &State) {
+    assert_eq!(State::decode(&state.encode()).as_ref(), Some(state));
 }
 
 fn row(state: &State) -> Option<Vec<usize>> {
@@ -53,16 +60,20 @@ fn row(state: &State) -> Option<Vec<usize>> {
 }
 
 fn perform(known: &State, act: Act, clock: u64, number: usize) -> Option<State> {
-    match act {
-        Act::Insert => {
-            let mut insert =
-                known.insert(clock, (number as u32) << 8, COLUMNS.map(|it| (it, number)));
-            insert.sign();
-            Some(insert)
-        }
-        Act::Update(column) => known.update(clock, [(COLUMNS[column], number)]),
+    let mut write = perform_unsigned(known, act, clock, number)?;
+    write.sign();
+    assert_survives(&write);
+    Some(write)
+}
+
+fn perform_unsigned(known: &State, act: Act, clock: u64, number: usize) -> Option<State> {
+    let values = COLUMNS.map(|it| (it, number));
+    let write = match act {
+        Act::Insert => Some(known.insert(clock, (number as u32) << 8, values)),
+        Act::Update(column) => known.update(clock, [values[column]]),
         Act::Delete => known.delete(),
-    }
+    };
+    write.inspect(assert_survives)
 }
 
 /// The latest insert that has come or been deleted, and its row, by the manual.
@@ -84,6 +95,7 @@ fn judge(writes: &[Write]) {
         let (insert, shown) = expected(writes, &got);
         let (state, joined) = (stored(deltas()), State::join_all(deltas()));
         let retried = stored(deltas().rev().chain(deltas()));
+        assert_survives(&joined);
         for replica in [&state, &retried, &joined] {
             assert_eq!(row(replica), shown, "with {got:?} of {writes:#?}");
             assert!(deltas().all(|it| replica.has(it)), "with {got:?} of {writes:#?}");
@@ -102,7 +114,7 @@ fn judge(writes: &[Write]) {
                 Fate::Stands => stands,
                 Fate::Replaced => !stands && was_seen,
                 Fate::Waits => !stands && !got.contains(&write.insert),
-                Fate::Beaten => !stands && write.act != Act::Insert,
+                Fate::Beaten => !stands && !(write.act == Act::Insert && write.is_signed),
                 Fate::Overruled => !stands && insert.is_some() && !was_seen,
             };
             assert!(is_true, "the fate of {number} with {got:?} of {writes:#?}");
@@ -111,9 +123,11 @@ fn judge(writes: &[Write]) {
 }
 
 /// Returns how many histories it has played. With no `clocks`, each is right.
-fn explore(writes: &mut Vec<Write>, depth: usize, clocks: &[u64]) -> usize {
+fn explore(writes: &mut Vec<Write>, depth: usize, clocks: &[u64], servers: Servers) -> usize {
     let (number, mut count) = (writes.len(), 0);
     let right = [10 * (number as u64 + 1)];
+    let is_signed = servers >> number & 1 == 0;
+    let perform = if is_signed { perform } else { perform_unsigned };
     for seen in subsets(number) {
         let known = stored(seen.iter().map(|&it| &writes[it].delta));
         let (insert, shown) = expected(writes, &seen);
@@ -130,6 +144,7 @@ fn explore(writes: &mut Vec<Write>, depth: usize, clocks: &[u64]) -> usize {
                 assert!(shows, "{act:?} does not beat {seen:?} of {writes:#?}");
                 writes.push(Write {
                     act,
+                    is_signed,
                     delta,
                     insert: insert.filter(|_| act != Act::Insert).unwrap_or(number),
                     replaced: Vec::from_iter(insert.filter(|_| !matches!(act, Act::Update(_)))),
@@ -138,7 +153,7 @@ fn explore(writes: &mut Vec<Write>, depth: usize, clocks: &[u64]) -> usize {
                 judge(writes);
                 count += 1;
                 if number + 1 < depth {
-                    count += explore(writes, depth, clocks);
+                    count += explore(writes, depth, clocks, servers);
                 }
                 writes.pop();
             }
@@ -149,12 +164,21 @@ fn explore(writes: &mut Vec<Write>, depth: usize, clocks: &[u64]) -> usize {
 
 #[test]
 fn every_history_of_five_writes_by_right_clocks_follows_the_manual() {
-    assert!(explore(&mut Vec::new(), 5, &[]) > 50_000);
+    assert!(explore(&mut Vec::new(), 5, &[], 0) > 50_000);
+}
+
+#[test]
+fn every_history_of_five_writes_follows_the_manual_if_servers_make_some_or_all() {
+    for servers in [0b01010, 0b01101, 0b11111] {
+        assert!(explore(&mut Vec::new(), 5, &[], servers) > 50_000);
+    }
 }
 
 #[test]
 fn every_history_of_four_writes_by_wrong_clocks_follows_the_manual() {
-    assert!(explore(&mut Vec::new(), 4, &[1, 2, 1 << 50]) > 50_000);
+    for servers in [0, 0b1111] {
+        assert!(explore(&mut Vec::new(), 4, &[1, 2, 1 << 50], servers) > 50_000);
+    }
 }
 
 #[test]

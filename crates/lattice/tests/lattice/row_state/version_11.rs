@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftwood_lattice::Lattice;
+use driftwood_lattice::{Fate, Lattice};
 
-use super::{Act, COLUMNS, State, perform, row, stored, subsets};
+use super::{
+    Act, COLUMNS, State, assert_survives, perform, perform_unsigned, row, stored, subsets,
+};
 
 type Birth = Option<(u64, [u8; 4])>;
 type Packed = (u64, Birth, Vec<([u8; 4], u64, usize)>);
@@ -92,6 +94,7 @@ fn passed_on<'a>(deltas: impl Iterator<Item = &'a State>, olds: u32) -> State {
             1 => Old::read(&state).join(Old::read(delta)).sent(),
             _ => stored([&state, delta]),
         };
+        assert_survives(&state);
         assert_eq!(Old::read(&state).row(), row(&state), "they read {state:?} otherwise");
         state
     })
@@ -171,4 +174,43 @@ fn by_right_clocks_nothing_is_lost_that_version_11_would_keep_alone() {
 #[test]
 fn by_wrong_clocks_each_write_beats_what_it_has_seen_at_either_version() {
     assert!(explore(&mut Vec::new(), &[1, 5000]) > 50_000);
+}
+
+/// Each step writes to a replica, merges another into it, or has an old edge pass it on.
+fn wander(replicas: &[State; 2], number: usize, steps: usize) {
+    let (clock, [own, other]) = (2000 * (number as u64 + 1), replicas);
+    let old = Old::read(own);
+    let old_write = |act| Some(old.clone().join(old.perform(act, clock, number)?).sent());
+    let write = |act| Some(stored([own, &perform(own, act, clock, number)?]));
+    let next = [
+        write(Act::Insert),
+        write(Act::Delete),
+        old_write(Act::Update(0)),
+        old_write(Act::Delete),
+        Some(old.sent()),
+        Some(stored([own, other])),
+        Some(own.joined(other)),
+    ];
+    for next in next.into_iter().flatten().filter(|it| it != own) {
+        assert_survives(&next);
+        if steps > 1 {
+            wander(&[next.clone(), other.clone()], number + 1, steps - 1);
+            wander(&[other.clone(), next], number + 1, steps - 1);
+        }
+    }
+}
+
+#[test]
+fn every_state_that_old_and_new_edges_hand_each_other_can_be_read_back() {
+    let first = perform(&State::default(), Act::Insert, 1000, 0).unwrap();
+    wander(&[first.clone(), first], 1, 6);
+}
+
+#[test]
+fn a_first_insert_is_overruled_by_a_line_that_began_with_an_earlier_old_row() {
+    let old = Old::default().perform(Act::Insert, 1000, 0).unwrap().sent();
+    let first = perform(&State::default(), Act::Insert, 3000, 1).unwrap();
+    let rival = perform(&old, Act::Insert, 4000, 2).unwrap();
+    let saved = perform_unsigned(&rival, Act::Insert, 5000, 3).unwrap();
+    assert_eq!(stored([&saved, &first]).fate_of(&first), Fate::Overruled);
 }

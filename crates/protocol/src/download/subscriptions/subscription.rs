@@ -174,7 +174,11 @@ impl Subscription {
         if let Some(withdrawn) = &subscription.withdrawn {
             withdrawn.hide(holder, &subscription.held, relation);
         }
-        if is_replanned || subscription.awaits_download(followed, holder) {
+        // It was held back when the file came, if only by a token that has changed since.
+        let is_held_back = followed.has_edition(subscription.held.edition(relation))
+            && followed.source() != subscription.held.source()
+            && *subscription.download_state.cursor() != Cursor::default();
+        if is_replanned || is_held_back || subscription.awaits_download(followed, holder) {
             subscription.follow(disk, holder, followed);
         }
         Ok(subscription)
