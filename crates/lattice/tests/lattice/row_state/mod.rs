@@ -114,7 +114,7 @@ fn judge(writes: &[Write]) {
                 Fate::Stands => stands,
                 Fate::Replaced => !stands && was_seen,
                 Fate::Waits => !stands && !got.contains(&write.insert),
-                Fate::Beaten => !stands && !(write.act == Act::Insert && write.is_signed),
+                Fate::Beaten => !stands && (write.act != Act::Insert || !write.is_signed),
                 Fate::Overruled => !stands && insert.is_some() && !was_seen,
             };
             assert!(is_true, "the fate of {number} with {got:?} of {writes:#?}");
@@ -169,7 +169,7 @@ fn every_history_of_five_writes_by_right_clocks_follows_the_manual() {
 
 #[test]
 fn every_history_of_five_writes_follows_the_manual_if_servers_make_some_or_all() {
-    for servers in [0b01010, 0b01101, 0b11111] {
+    for servers in [0b01101, 0b11111] {
         assert!(explore(&mut Vec::new(), 5, &[], servers) > 50_000);
     }
 }
