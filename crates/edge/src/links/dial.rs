@@ -1,20 +1,29 @@
 //! The sending end of a link: a bounded queue, and a connection that is dialled on demand.
 
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Mutex, mpsc},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use driftwood_dial::Names;
 use driftwood_protocol::{EdgeId, MemberRecord};
+use futures_util::future::OptionFuture;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter},
     runtime::Handle,
-    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
-    time::{Instant, sleep, timeout},
+    sync::{
+        Notify,
+        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    },
+    time::{Instant, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use super::{
-    HEARTBEAT, Links, PATIENCE,
+    HEARTBEAT, Links, PATIENCE, REST_LIMIT,
     directory::{Directory, Peer},
     frame::{Header, Label},
 };
@@ -28,7 +37,7 @@ const QUEUE_BYTES: usize = 6 << 20;
 const ALL_QUEUES_BYTES: usize = 48 << 20;
 const BACKOFF_FIRST: Duration = Duration::from_millis(25);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
-/// A connection that has carried no message for this long is closed until the next one.
+/// A connection that may not rest is closed once it has carried no message for this long.
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
 /// Messages are gathered into writes of up to this size. Each write wakes the other edge.
 const WRITE_BYTES: usize = 60 << 10;
@@ -39,6 +48,7 @@ pub(crate) struct Outbox {
     runtime: Handle,
     queues: BTreeMap<EdgeId, (UnboundedSender<Queued>, Budget)>,
     budget: Budget,
+    breaks: (mpsc::Sender<EdgeId>, mpsc::Receiver<EdgeId>),
 }
 
 /// A message that has room in its queue.
@@ -50,16 +60,41 @@ struct Queued {
     _shares: (Share, Share),
 }
 
+/// Tells a dialler that is failing that its edge has just dialled this one, and so is back.
+#[derive(Default)]
+pub(crate) struct Calls(Mutex<BTreeMap<EdgeId, Arc<Notify>>>);
+
+impl Calls {
+    pub(super) fn from(&self, edge: EdgeId) -> Arc<Notify> {
+        self.0.lock().expect("nothing panics under this lock").entry(edge).or_default().clone()
+    }
+}
+
+/// A connection whose greetings are over.
+struct Connection {
+    stream: TlsStream<Socket>,
+    peer: Peer,
+    may_rest: bool,
+}
+
 /// Sends to one edge.
 struct Dialler {
     links: Arc<Links>,
     to: EdgeId,
     queue: UnboundedReceiver<Queued>,
+    breaks: mpsc::Sender<EdgeId>,
 }
 
 impl Outbox {
     pub fn new(links: Arc<Links>, runtime: Handle) -> Self {
-        Self { links, runtime, queues: BTreeMap::new(), budget: Budget::new(ALL_QUEUES_BYTES) }
+        let (budget, breaks) = (Budget::new(ALL_QUEUES_BYTES), mpsc::channel());
+        Self { links, runtime, queues: BTreeMap::new(), budget, breaks }
+    }
+
+    /// The edges whose connections have failed since the last call. That wakes nobody: a core that
+    /// waits for an answer has a timer running.
+    pub fn broken_links(&self) -> impl Iterator<Item = EdgeId> {
+        self.breaks.1.try_iter()
     }
 
     pub fn directory(&self) -> &Directory {
@@ -84,7 +119,8 @@ impl Outbox {
         let header = Header { length, label };
         let (sender, budget) = self.queues.entry(to).or_insert_with(|| {
             let (sender, queue) = unbounded_channel();
-            self.runtime.spawn(Dialler { links: self.links.clone(), to, queue }.run());
+            let (links, breaks) = (self.links.clone(), self.breaks.0.clone());
+            self.runtime.spawn(Dialler { links, to, queue, breaks }.run());
             (sender, Budget::new(QUEUE_BYTES))
         });
         // A message that is longer than a queue goes alone.
@@ -102,11 +138,16 @@ impl Letter {
 
 impl Dialler {
     async fn run(mut self) {
-        let mut backoff = BACKOFF_FIRST;
+        let (mut backoff, mut has_failed) = (BACKOFF_FIRST, false);
+        let call = self.links.calls.from(self.to);
         while let Some(first) = self.queue.recv().await {
             let began = Instant::now();
             // Boxed, so that the task of an idle link is small.
-            let Err(error) = Box::pin(self.connect_and_send(first)).await else { continue };
+            let sent = self.connect_and_send(first, has_failed.then_some(&*call));
+            let outcome = Box::pin(sent).await;
+            has_failed = outcome.is_err();
+            let Err(error) = outcome else { continue };
+            _ = self.breaks.send(self.to);
             if began.elapsed() > PATIENCE + HEARTBEAT {
                 backoff = BACKOFF_FIRST;
             }
@@ -117,27 +158,53 @@ impl Dialler {
             while self.queue.try_recv().is_ok() {
                 self.links.metrics.dropped_messages.inc();
             }
-            sleep(backoff).await;
+            _ = timeout(backoff, call.notified()).await;
             backoff = BACKOFF_MAX.min(2 * backoff);
         }
     }
 
-    /// Ends well only when the link has gone idle.
-    async fn connect_and_send(&mut self, first: Queued) -> io::Result<()> {
+    /// Ends well only when the link has gone idle. A `call` begins the handshakes again, once: TCP may be
+    /// seconds from its next try.
+    async fn connect_and_send(
+        &mut self,
+        mut first: Queued,
+        call: Option<&Notify>,
+    ) -> io::Result<()> {
         let (links, to) = (self.links.clone(), self.to);
         let member = links.directory.find(to).ok_or(io::ErrorKind::NotFound)?;
-        let stream = self.connect(&member).await;
-        let (stream, peer) = stream.inspect_err(|_| Names::shared().note_failure(&member.peer))?;
-        links.directory.check(peer)?;
-        let (reader, writer) = tokio::io::split(stream);
+        let stream = tokio::select! {
+            stream = self.connect(&member) => stream,
+            Some(()) = OptionFuture::from(call.map(Notify::notified)) => self.connect(&member).await,
+        };
+        let Connection { mut stream, peer, may_rest } =
+            stream.inspect_err(|_| Names::shared().note_failure(&member.peer))?;
         tracing::debug!(edge = self.to.0, "linked");
-        tokio::select! {
-            outcome = self.send_from(first, writer) => outcome,
-            outcome = hear_heartbeats(reader, &links, peer) => outcome,
+        loop {
+            links.directory.check(peer)?;
+            let (reader, writer) = tokio::io::split(&mut stream);
+            tokio::select! {
+                outcome = self.send_from(first, may_rest, writer) => outcome?,
+                outcome = hear_heartbeats(reader, &links, peer) => outcome?,
+            }
+            if !may_rest {
+                return stream.shutdown().await;
+            }
+            stream.write_u32(Header::REST.encode()).await?;
+            stream.flush().await?;
+            stream.get_mut().0.set_read_limit(None);
+            let next = tokio::select! {
+                biased;
+                // Nothing has been lost, so the next message may dial at once.
+                _ = hear_heartbeats(&mut stream, &links, peer) => return Ok(()),
+                next = timeout(REST_LIMIT, self.queue.recv()) => next,
+            };
+            let Ok(Some(next)) = next else { return stream.shutdown().await };
+            stream.get_mut().0.set_read_limit(Some(PATIENCE));
+            first = next;
         }
     }
 
-    async fn connect(&self, member: &MemberRecord) -> io::Result<(TlsStream<Socket>, Peer)> {
+    async fn connect(&self, member: &MemberRecord) -> io::Result<Connection> {
         let keys = self.links.keyring.keys();
         let outcome = self.connect_by(&keys.tls.dial_links, member).await;
         if outcome.as_ref().is_err_and(is_alert) {
@@ -152,7 +219,7 @@ impl Dialler {
         unnamed: &TlsConnector,
         member: &MemberRecord,
     ) -> io::Result<()> {
-        let (mut stream, peer) = self.connect_by(unnamed, member).await?;
+        let Connection { mut stream, peer, .. } = self.connect_by(unnamed, member).await?;
         self.links.directory.check(peer)?;
         self.links.directory.on_word(stream.read_u8().await?);
         Ok(())
@@ -162,24 +229,25 @@ impl Dialler {
         &self,
         connector: &TlsConnector,
         member: &MemberRecord,
-    ) -> io::Result<(TlsStream<Socket>, Peer)> {
+    ) -> io::Result<Connection> {
         let (links, address) = (&self.links, &member.peer);
         let socket = links.socket(links.network.dial(self.to, address).await?);
         // The handshake proves the seat: it is the name that the certificate must have.
         let mut stream =
             connector.connect(tls::server_name(self.to, member.tenure), socket).await?;
-        let peer = links.greet(self.to, member, &mut stream).await?;
-        Ok((stream, peer))
+        let (peer, may_rest) = links.greet(self.to, member, &mut stream).await?;
+        Ok(Connection { stream, peer, may_rest })
     }
 
-    /// Flushes only when the queue is empty, so that what one commit released shares a packet.
+    /// Flushes only when the queue is empty, so that what one commit released shares a packet. Ends when the link is idle.
     async fn send_from(
         &mut self,
         first: Queued,
+        may_rest: bool,
         mut stream: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
         let (mut next, mut last_used) = (Some(first), Instant::now());
-        while last_used.elapsed() < IDLE_LIMIT || next.is_some() {
+        while next.is_some() || !may_rest && last_used.elapsed() < IDLE_LIMIT {
             let mut writer = BufWriter::with_capacity(WRITE_BYTES, &mut stream);
             if next.is_none() {
                 writer.write_u32(Header::HEARTBEAT.encode()).await?;
@@ -201,7 +269,7 @@ impl Dialler {
                 Err(_silence) => None,
             };
         }
-        stream.shutdown().await
+        Ok(())
     }
 }
 

@@ -24,7 +24,7 @@ pub(super) use neighbours::{Neighbours, Sibling};
 use parcels::Parcels;
 pub(super) use silences::{Silences, Silent};
 pub(super) use straggling::{LATE_EVIDENCE_MS, Straggling};
-pub(super) use ties::{TieNews, Ties};
+pub(super) use ties::{TieNews, TiedCells, Ties};
 pub(super) use window::Places;
 use window::Window;
 
@@ -47,6 +47,8 @@ const PATIENCE_DOWN_MS: Millis = 400;
 const PATIENCE_MAX_MS: Millis = 16_000;
 /// A question and its answer wait for a processor about so often: in each edge's network and core, both ways.
 const DELAYS_PER_ROUND_TRIP: Millis = 6;
+/// For so long others are asked before an edge that has left a question unanswered.
+const SUSPICION_MS: Millis = 10 * SILENCE_MS;
 /// After a healing, links come back within three rounds, and hearsay of the split dies out in five more.
 const HEALING_MS: Millis = 8 * ROUND_MS;
 
@@ -94,6 +96,9 @@ struct Peer {
     /// As of its last hello.
     is_caught_up: bool,
     is_straggling: bool,
+    is_ahead: bool,
+    /// Its run has followed another, and has yet to say that it is current.
+    is_returning: bool,
     /// Until when it is known to hear us too.
     alive_until: Millis,
     /// What is left of [`HEALING_MS`] since the link came alive. It passes half as fast at a slow edge.
@@ -103,6 +108,10 @@ struct Peer {
     answering: Range<Millis>,
     needs_us_until: Millis,
     suspect_until: Millis,
+    /// The same, but a late answer does not end it.
+    tardy_until: Millis,
+    /// When a connection to it was last reset or refused.
+    broken_at: Option<Millis>,
     /// The era that it was last told of in answer to a message of another, and until when that will do.
     told_era: (u64, Millis),
     window: Window,
@@ -242,7 +251,8 @@ impl Links {
             // The first run to be heard needs no proof: a connection does not outlive this process,
             // so that run was alive after this one began.
             peer.may_be_dead = previous.is_some();
-            (peer.alive_until, peer.fresh_until) = (0, 0);
+            peer.is_returning = previous.is_some();
+            (peer.alive_until, peer.fresh_until, peer.answering) = (0, 0, 0..0);
             if previous.is_some() {
                 self.parcels.forget(from);
             }
@@ -269,7 +279,8 @@ impl Links {
         }
         // The shell may hand messages over in another order than they came.
         peer.heard_at = peer.heard_at.max(came_at);
-        peer.window.note_received(envelope.places, bytes, now);
+        let straggles = peer.is_straggling || self.straggling.is_on();
+        peer.window.note_received(envelope.places, bytes, straggles, now);
         peer.features = envelope.features;
     }
 
@@ -306,6 +317,8 @@ impl Links {
         let peer = self.peers.entry(from).or_default();
         peer.is_caught_up = hello.is_caught_up && !hello.is_backlogged;
         peer.is_straggling = hello.is_straggling;
+        peer.is_ahead = hello.backlog_age_ms >= 2 * ROUND_MS;
+        peer.is_returning &= hello.is_stale;
         if hello.needs_you {
             peer.needs_us_until = now + SILENCE_MS + self.patience_ms;
         }
@@ -361,6 +374,27 @@ impl Links {
         self.peers.get(&edge).is_some_and(|peer| peer.is_straggling)
     }
 
+    /// Whether the last hello from `mate` said that this edge has for seconds lacked some of its batches.
+    pub fn is_ahead(&self, mate: EdgeId) -> bool {
+        self.peers.get(&mate).is_some_and(|peer| peer.is_ahead)
+    }
+
+    /// Whether `edge` has started again, and has not been current since. Its totals are then as old as its absence.
+    pub fn is_returning(&self, edge: EdgeId) -> bool {
+        self.peers.get(&edge).is_some_and(|peer| peer.is_returning)
+    }
+
+    /// Whether `edge` has just said that it hears this one, and is no straggler.
+    pub fn is_prompt(&self, edge: EdgeId, now: Millis) -> bool {
+        self.is_fresh(edge, now) && !self.is_straggler(edge)
+    }
+
+    /// Whether this edge straggles through its own delays. It then [answers only for](super::currency) the safe
+    /// writes that no prompt edge has.
+    pub fn is_excused(&self) -> bool {
+        self.straggling.is_on() && self.is_slow()
+    }
+
     /// Whether `edge` straggles, and this edge does not. Among stragglers, to go around one only adds work.
     pub fn outpaces(&self, edge: EdgeId) -> bool {
         self.is_straggler(edge) && !self.straggling.is_on()
@@ -392,7 +426,29 @@ impl Links {
 
     /// Notes that `edge` left a question unanswered, so that others are asked first for a while.
     pub fn suspect(&mut self, edge: EdgeId, now: Millis) {
-        self.peers.entry(edge).or_default().suspect_until = now + 10 * SILENCE_MS;
+        let peer = self.peers.entry(edge).or_default();
+        (peer.suspect_until, peer.tardy_until) = (now + SUSPICION_MS, now + SUSPICION_MS);
+    }
+
+    /// Notes that a connection to `edge` has been reset or refused, so that no answer is on its way.
+    pub fn note_break(&mut self, edge: EdgeId, now: Millis) {
+        self.suspect(edge, now);
+        self.peers.entry(edge).or_default().broken_at = Some(now);
+    }
+
+    pub fn has_broken_since(&self, edge: EdgeId, since: Millis) -> bool {
+        self.peers.get(&edge).is_some_and(|peer| Some(since) < peer.broken_at)
+    }
+
+    /// Orders the edges that could be asked the same, the likeliest to answer soon first.
+    ///
+    /// Only a linked edge says that it is slow or catching up, or has just come back. Of any other, a late answer is the only sign.
+    pub fn reluctance(&self, edge: EdgeId, now: Millis) -> impl Ord + use<> {
+        let is_slow = |peer: &Peer| match now < peer.alive_until {
+            true => peer.is_straggling || !peer.is_caught_up || peer.is_returning,
+            false => now < peer.tardy_until,
+        };
+        (self.is_suspect(edge, now), self.peers.get(&edge).is_some_and(is_slow))
     }
 
     pub fn is_suspect(&self, edge: EdgeId, now: Millis) -> bool {
@@ -498,7 +554,7 @@ impl Links {
         &mut self,
         barrier: u64,
         now: Millis,
-        mut clear: impl FnMut(&Self, EdgeId, &Message, u64, Millis) -> Clearance,
+        mut clear: impl FnMut(&Self, EdgeId, &mut Message, u64, Millis) -> Clearance,
     ) {
         let counted = self.counted.drain(..);
         self.withheld.extend(counted.map(|(to, message)| Withheld {
@@ -507,9 +563,9 @@ impl Links {
             barrier,
             since: now,
         }));
-        for held in std::mem::take(&mut self.withheld) {
+        for mut held in std::mem::take(&mut self.withheld) {
             let waited_ms = now - held.since;
-            match clear(self, held.to, &held.message, held.barrier, waited_ms) {
+            match clear(self, held.to, &mut held.message, held.barrier, waited_ms) {
                 Clearance::Free => self.send_resting(held.to, held.message, None, now),
                 Clearance::RestingOnReceiver { enclosed, ledgers } => {
                     if let Some(run) = self.peers.get(&held.to).and_then(|peer| peer.run) {

@@ -56,9 +56,8 @@ impl Tree {
         let mut kept = std::mem::take(&mut self.kept);
         kept.sort_by_key(|&(place, _)| place);
         kept.iter().for_each(|(place, entries)| _ = self.merge(*place, entries));
-        let slots = self.touched.take();
         self.climb();
-        self.meet_floor(&slots);
+        self.meet_floor();
     }
 
     /// Merges those of some totals that have been [kept](Self::keep) which may change a view of `replica`.

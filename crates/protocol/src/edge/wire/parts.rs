@@ -9,7 +9,8 @@ use crate::{
         currency::Lead,
         gather::Gathered,
         incarnation_history::{Forebears, Revision},
-        links::Session,
+        ledger::Owed,
+        links::{Session, TiedCells},
         message::{Answer, Ask, Hello, Resting},
         outage::Progress,
         own_adds::Bounds,
@@ -30,20 +31,23 @@ fields!(Hello => proto::Hello {
     backlog_age_ms, is_backlogged, date_votes, unreached, lead, lacks_rules, is_straggling,
     is_stale, takes_your_charter,
 });
-fields!(Lead => proto::Lead { heard_ago_ms, edits, updates_ms, batches, unnamed_ms, carried_ms });
+fields!(Lead => proto::Lead { heard_ago_ms, edits, updates_ms, batches, unnamed_ms, carried_ms, safe });
+fields!(Owed => proto::Owed { age_ms, named, unnamed_age_ms });
 fields!(Progress => proto::Progress { edits, totals: defaulted, date });
 fields!(CallStage => proto::CallStage { epoch, called, completed, depth, promotions });
 
 fields!(Ask => proto::Ask {
     nonce, charter_digest, edits: needed, totals, ledgers, summaries, carried_from, held,
-    is_catching_up, wants_all_forebears, more_held, takes_outdated,
+    is_catching_up, wants_all_forebears, more_held, takes_outdated, is_for_ties,
 });
 fields!(Answer => proto::Answer {
     nonce, disk_incarnation, forebears, has_more_forebears, charter, edits, totals, bounds: needed,
     ledgers, roll_call: needed, disk_incarnations: maybe_opaque, credit: needed, is_caught_up,
     vouches, absences, carried, has_third_copies, next_carried, summaries,
     after_counts: defaulted, after_bounds: defaulted, ties: defaulted, lasting_notes,
+    tied_cells, is_for_ties,
 } unused { proofs });
+fields!(TiedCells => proto::TiedCells { tie: needed, cells: opaque });
 fields!(Revision => proto::Revision { disk_incarnation, number });
 fields!(Credit => proto::Credit { hops, is_founding });
 fields!(Bounds => proto::Bounds { totals, future_ledger });
