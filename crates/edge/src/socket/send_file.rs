@@ -34,7 +34,7 @@ use super::{
 use crate::budget::Budget;
 
 /// The bound on all bursts together that are larger than [`UNSENT_BYTES`].
-const LARGE_BURSTS_BYTES: usize = 32 << 20;
+const LARGE_BURSTS_BYTES: usize = 64 << 20;
 /// A burst is what the link carries in this time.
 const BURST_TIME: Duration = Duration::from_millis(50);
 const BURST_BYTES_MIN: u32 = 32 << 10;
