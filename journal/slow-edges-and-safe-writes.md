@@ -18,9 +18,9 @@ A safe write is on two disks. So whoever is excused, the other holder must owe i
 
 | Excused | For | Who owes the write then |
 |---|---|---|
-| A straggler that is slow itself | Batches that are not safe, or that a prompt mate has. Its hellos name the rest, and are dated by their arrival, if the receiver has a prompt mate. | That mate, by its hellos |
+| A straggler that is slow itself | Batches that are not safe, or that a prompt mate has. Its hellos name the rest, and are dated by their arrival, if the receiver has a prompt mate, and knows of no slow mate of the sender. | That mate, by its hellos |
 | A mate that has been quiet for 1 s, owed nothing, and whose fellows are prompt. Only in reports, and not for the edge's own pages. | Everything | The other mate; or a carrier or stand-in, which is told when no mate has its batch (`is_sole`) |
-| A carrier that is a straggler, or has just stalled | Batches that are not safe, or that another edge carries too | That edge |
+| A carrier that is a straggler, or has just stalled | Batches that are not safe, or that [a prompt edge](bugs/slow-carrier-left-its-backlog-to-a-dead-edge.md) carries too | That edge |
 
 Beside that:
 

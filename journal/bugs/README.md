@@ -9,6 +9,8 @@ See also [what the fixes cost](costs.md) and [the last runs](last-runs.md).
 - [Apply moved the columns of a view's key](apply-moved-a-views-key.md)
 - [A keeper on a backup from a pact never merged with its mates](backup-from-a-lost-pact.md)
 - [A busy edge never left out a dead one](dead-edge-was-not-left-out-under-load.md)
+- [An edge behind a late link was current beside two slow mates](current-beside-two-slow-mates.md)
+- [A slow carrier left its backlog to a dead edge](slow-carrier-left-its-backlog-to-a-dead-edge.md)
 - [A backup restored to lower counts, or to half a write](backup-lacked-counts.md)
 - [Backup of a short ledger drops its counts](backup-of-a-short-ledger-drops-its-counts.md)
 - [`backup` refused its own unfinished folder, and any cluster whose seats were moving](backup-refused.md)

@@ -143,15 +143,12 @@ impl Edge {
         // A slow edge has read little lately, so it cannot prove when it wrote this. But a write that has
         // become safe since has a second holder, which owes it. Only an old debt is dated as usual.
         let came_at = now - self.links.heard_ago_ms(from, now);
-        // Without a prompt mate, that holder may be excused too, and nothing would show a delay on the way here.
-        let has_prompt_mate = mates.iter().any(|&it| it != from && self.links.is_prompt(it, now));
-        let safe_as_of = |it| {
-            (if it < DETOUR_MS && has_prompt_mate { came_at } else { sent_at }).checked_sub(it)
-        };
+        let dated_at = if self.is_covered(from, now) { came_at } else { sent_at };
+        let safe_as_of = |it| (if it < DETOUR_MS { dated_at } else { sent_at }).checked_sub(it);
         let as_of = sent_at.checked_sub(updates_ms).max(safe_ms.and_then(safe_as_of));
         let Evidence { awaited, carried_since, unburdened_at, .. } =
             self.currency.peers.entry(from).or_default();
-        let carried_at = if safe.is_some() { came_at } else { sent_at };
+        let carried_at = if safe.is_some() { dated_at } else { sent_at };
         *carried_since = (lead.carried_ms > 0).then(|| carried_at.saturating_sub(lead.carried_ms));
         let is_unburdened =
             as_of.is_some_and(|at| came_at <= at + DETOUR_MS) && lead.carried_ms < REQUEST_MS;
@@ -160,6 +157,15 @@ impl Edge {
         if awaited.len() > AWAITED_MAX {
             awaited.pop_front();
         }
+    }
+
+    /// Whether the other holders of a `slow` edge's writes answer for them. If one is excused too, nothing would show
+    /// a delay on the way here.
+    fn is_covered(&self, slow: EdgeId, now: Millis) -> bool {
+        let (layout, links) = (&self.charter().layout, &self.links);
+        let mut its_mates = layout.ledgers_of(slow).flat_map(|it| layout.keepers(it));
+        self.neighbours.mates.iter().any(|&it| it != slow && links.is_prompt(it, now))
+            && !its_mates.any(|&it| it != slow && links.is_alive(it, now) && links.is_straggler(it))
     }
 }
 

@@ -118,7 +118,7 @@ impl Ledgers {
                 owed.push((id, carried.came_at, false));
                 continue;
             }
-            if (stall_ms > 0 || links.is_excused()) && self.may_leave(id, carried, links) {
+            if (stall_ms > 0 || links.is_excused()) && self.may_leave(id, carried, links, now) {
                 let excused_until =
                     if links.is_excused() { now } else { carried.came_at + stall_ms };
                 carried.came_at = excused_until.min(now);
@@ -142,10 +142,14 @@ impl Ledgers {
     }
 
     /// Whether nobody needs this edge's word on a batch: it is not safe, or another edge owes it too.
-    fn may_leave(&self, id: BatchId, carried: &Carried, links: &Links) -> bool {
-        let mut holders = links.confirmations.holders(id);
+    fn may_leave(&self, id: BatchId, carried: &Carried, links: &Links, now: Millis) -> bool {
+        // A keeper need have no link with hellos to this edge.
+        let will_pass_on = |it| match self.is_keeper(it, id.ledger) {
+            true => links.is_heard(it, now) && !links.is_straggler(it),
+            false => links.is_prompt(it, now),
+        };
         self.pending.is_lone(id)
-            || !carried.is_stranded && holders.any(|it| !links.is_straggler(it))
+            || !carried.is_stranded && links.confirmations.holders(id).any(will_pass_on)
     }
 
     /// Names each overdue batch to a keeper that has not been asked, ahead of whatever waits for that one. It is
