@@ -99,6 +99,7 @@ A few entries name commits of branches that were squashed, which are no longer i
 - [groups-of-connections](groups-of-connections.md): handshakes that share warm caches, and what is left of a connection's cost
 - [huge-pages](huge-pages.md): the gain that was taken for an allocator's, without its memory
 - [many-machines](many-machines.md): checking a load that a thousand machines play
+- [the-third-runs](the-third-runs.md): nine runs on 100 machines, before and after the cures for slow edges. None passed, and the hosts decide more than the code.
 - [where-the-time-goes](where-the-time-goes.md): twelve runs on 56 to 176 machines, of which two passed, and why the others did not
 - [injecting-faults](injecting-faults.md), [retry-storm](retry-storm.md), [admission-and-large-jobs](admission-and-large-jobs.md), [a-backlog-that-outran-its-keeper](a-backlog-that-outran-its-keeper.md), [falling-behind](falling-behind.md), [auditing](auditing.md), [hostile-input](hostile-input.md)
 - [mutants](mutants.md), [reviewing-tests](reviewing-tests.md): whether the checks can fail

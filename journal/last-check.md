@@ -156,7 +156,7 @@ The script ran once on `0516b575`, the last change to the product, from seed 940
 | 3. `split-light.toml`, 1,000 edges | **Failed** on 16 stale answers that said so. All 4,022 syncs finished, and edges agreed after 23.6 s. |
 | 4. An upgrade from `c662031f` under load | Passed, with old games, with new ones, and with its folders, stamps, backup, spools and queues |
 | 5. Packages | Passed on `6b34b522`: the command, C, Unity, Kotlin, the wheel, npm and the image. `cargo xtask release` took 58 minutes on three cores. The installs from git passed on an earlier commit, and were not run again. |
-| 6. Against `c662031f` | [1.36, 1.50 and 1.49 times](../docs/reference/performance.md#a-return) its returns per CPU-second. The target was 2.1. The p99 missed its 250 ms in all three runs. |
+| 6. Against `c662031f` | [1.36, 1.50 and 1.49 times](top-rate.md#against-c662031f) its returns per CPU-second. The target was 2.1. The p99 missed its 250 ms in all three runs. |
 | 6. Against the first complete version, each with its own tool and `storm.toml` | 502 and 584 against 120, 97 and 107. Our third run was stopped for want of time. Two of that version's runs had wrong answers. |
 
 `compare` was not run beside Redis and PostgreSQL.

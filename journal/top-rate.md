@@ -7,6 +7,21 @@
 `load` with `--real-phones 0 --history-steps 50 --idle 0 --witness-on-disk --seed 6101`, on EPYC machines of 32 cores that ran nothing else. Two loads ran side by side, on 16 cores each and one disk.
 **Each figure is one run, and each table is from another host.** Hosts differ by 15%. Every answer was right.
 
+## Against `c662031f`
+
+Five edges of one core each: `driftwood-lab load workloads/storm.toml --edges 5 --real-phones 0 --history-steps 50 --idle 0 --witness-on-disk`, with seeds 9301 to 9303. `6b34b522` and `c662031f` ran in turn.
+
+| Load; `--scale`, `--stretch` | Version | Syncs per CPU-second | Returns' wait p50, ms | p99, ms |
+|---|---|---|---|---|
+| 1,300 returns a second; 1.73, 0.667 | `6b34b522` | 758, 746, 743 | 93, 92, 94 | 285, 524, 365 |
+| | `c662031f` | 556, 498, 499 | 27, 30, 29 | 211, 764, 333 |
+| 165 a second; 0.22, 0.5 | `6b34b522` | 352, 395, 357 | 89, 86, 88 | 176, 178, 172 |
+| | `c662031f` | 299, 269, 280 | 21, 22, 21 | 63, 70, 68 |
+| `steady.toml`; 0.1, 0.1 | `6b34b522` | 664, 697, 674 | 107, 109, 107 | 201, 217, 237 |
+| | `c662031f` | 577, 526, 546 | 35, 40, 39 | 73, 91, 98 |
+
+In `mobile.toml` an edge took 246 MB, against 235.
+
 ## What does not raise the figure
 
 `storm.toml` on five edges, for 15 s. The p99 is given for the whole run, and for its last 5 s.

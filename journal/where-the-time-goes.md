@@ -1,6 +1,6 @@
 # Where the time goes at full size
 
-**The target is not met.** Of [the last six runs](#the-second-runs) one passed, with faults, at a tenth of the rate. The brief's 1,000 edges counted exactly and agreed in time, but half of their syncs were not current.
+[The third runs](the-third-runs.md) follow these. **The target is not met.** Of [the last six runs](#the-second-runs) one passed, with faults, at a tenth of the rate. The brief's 1,000 edges counted exactly and agreed in time, but half of their syncs were not current.
 Of the first six, below, one passed, at a twentieth of the rate and with no fault.
 [The questions](many-machines.md#questions-for-the-runs-at-the-full-rate) were written down first. The work on speed began beside run A, from a profile of five edges, and took in A's profile when it came.
 
