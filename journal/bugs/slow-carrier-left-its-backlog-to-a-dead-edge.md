@@ -10,4 +10,7 @@
 
 **Test.** `slow-carrier-leaves-its-backlog-to-a-dead-edge`. The fix has had no attempt to break it.
 
+**Not wholly fixed.** With the fix the case passed once, and then failed in CI: two pages at one edge lacked adds of 7.8 s, where 1,005 at 27 edges had lacked adds of up to 23 s. That is not traced, and the case is listed as a race.
+`33facc9d` passed it, so this may be a remnant of the new rule. A lead: a batch is owed only from when its keepers began to answer, and a slow carrier learns of that late.
+
 **Cost.** A slow carrier also owes a batch whose other carrier has no link with hellos to it. That was not measured.
